@@ -31,7 +31,7 @@ where position and event time agree and no error declaration is near, and otherw
 | A custom index | A row that lost its key kept it in the index, whether or not its state changed. The loss is now a removal and an addition, which is also what a replay gives. |
 | An open outbox | Only `Close` overwrote bbolt's free pages. A pass now follows each upload by a second, and takes at most 2% of the time, since it visits every page. A pass in each upload would add that cost to every request. |
 | The history cache | Cannot happen. A majority signs the list that has the tombstones, and the view applies them itself: `TestHistoryOmitsErasedPayloadsThatAReplicaStillServes` passed without a change. |
-| A delayed upload | Happens, and [is open](../reviews/clients.md). A store may complete a request at any later time, and our uploads have no precondition. The next listing replaces it, within a quarter of the erasure deadline: `TestErasedContentIsHiddenDuringAnOutageAndAfterALateUpload`. `restore` uploads to a store with an owner only on request, and the same listing finds those objects. |
+| A delayed upload | Happened. An erasure now [aborts it](late-uploads.md). `restore` uploads to a store with an owner only on request, and the periodic listing finds those objects. |
 
 ## Changed tests
 

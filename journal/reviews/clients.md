@@ -33,7 +33,7 @@ An old view that reads through an upgraded relay was not tried.
 |---|---|
 | An equal input after a failed run | Not a limit: `append` can stop, as it does after a successful one. Fixed. |
 | A file that is written again, and begins with its previous content | Not a limit, for the same reason. Fixed in the second review. |
-| A late upload | Not a limit. A multipart upload can be aborted before the erasure counts as finished, or an upload can require a placeholder's ETag. Both add requests to each small object, and neither is built. It is a known issue. |
+| A late upload | Not a limit. A multipart upload can be aborted before the erasure counts as finished, or an upload can require a placeholder's ETag. Both add requests to each small object. The first [was built later](../decisions/late-uploads.md). |
 | A copy of a proposal's file knows of no attempt | Agreed. Signed bytes stay valid, so a second holder can always submit them. |
 | Soft delete needs the operator's statement | Agreed. The S3 API does not report it. |
 | A power failure can lose the proxy's latest cursor | Agreed for a bare position, which also names no history at another proxy. `after` is exact. |
@@ -59,7 +59,7 @@ That job has an exact alternative, the `id`, whereas the guess lost events witho
 
 ### A fence for late uploads
 
-It remains a known issue. Making every upload a multipart one is not enough. By reading, a fence needs all of these:
+It [was built](../decisions/late-uploads.md) after this review. Making every upload a multipart one is not enough. By reading, a fence needs all of these:
 
 - The upload exists in the store before `uploadSuccessor` catches up. Now it is created afterwards, in a directory store too, so an uploader that pauses in between escapes the abort.
 - `settleSegment` lists after its abort. Now it lists first, and misses an upload that completes in between.

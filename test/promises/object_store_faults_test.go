@@ -48,6 +48,8 @@ func listObjectStoreFaults() []fault {
 			c.disturbStore(func(request storeRequest) {
 				if request.operation != "put" {
 					request.execute()
+				} else {
+					fmt.Fprintf(request.response, "<CompleteMultipartUploadResult><Bucket>%s</Bucket></CompleteMultipartUploadResult>", bucketName)
 				}
 			})
 		}},

@@ -33,7 +33,7 @@ type objectStore struct {
 // storeRequest is a node's request, and its response so far.
 type storeRequest struct {
 	nodeName string
-	// operation is put, read, list or delete.
+	// operation is put, read, list or delete. It is multipart for the requests of an upload other than the one that creates its object.
 	operation string
 	response  *httptest.ResponseRecorder
 	// execute makes the store handle the request.
@@ -57,6 +57,10 @@ func classifyRequest(request *http.Request) string {
 	switch query := request.URL.Query(); {
 	case strings.HasPrefix(query.Get("prefix"), "shards/") && !query.Has("uploads"):
 		return "list"
+	case request.Method == http.MethodPost && query.Has("uploadId"):
+		return "put"
+	case query.Has("uploadId") || request.Method == http.MethodPost && query.Has("uploads") || strings.Contains(request.URL.Path, "/uploads/shards/"):
+		return "multipart"
 	case strings.Contains(request.URL.Path, "/shards/"):
 		return map[string]string{http.MethodPut: "put", http.MethodGet: "read", http.MethodDelete: "delete"}[request.Method]
 	}
@@ -89,12 +93,12 @@ func (s *objectStore) addEndpoint(nodeName string) string {
 	return "s3://" + bucketName + "?endpoint=" + server.URL
 }
 
-// listObjects returns the names that contain part, in order.
+// listObjects returns the names that contain part, in order, without the markers of uploads.
 func (s *objectStore) listObjects(part string) (names []string) {
 	for _, object := range testutil.Must(s.backend.ListBucket(bucketName, nil, gofakes3.ListBucketPage{})).Contents {
 		names = append(names, object.Key)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part) })
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part) || strings.HasPrefix(name, "uploads/") })
 }
 
 // readObject returns nil for a missing object.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
 
@@ -188,6 +189,9 @@ func (a *Archiver) settleSegments(ctx context.Context, firstPositions []uint64, 
 	for i, first := range firstPositions {
 		tasks.Go(func() (err error) {
 			isSettled[i], err = a.settleSegment(ctx, a.log.getSegment(first), i >= evictionIndex)
+			if errors.Is(err, objectstore.ErrUploadAborted) {
+				return nil // A peer has settled the segment. The next step reads its object.
+			}
 			return err
 		})
 	}
@@ -414,6 +418,11 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 		return false, nil
 	}
 	if isRetained, err := l.retainOnly(ctx, *latest, listing, isEvicting); !isRetained {
+		return false, err
+	}
+	// An upload may have completed between the first listing and the abort in retainOnly.
+	listing, err = l.listSegmentObjects(ctx, source)
+	if err != nil || slices.ContainsFunc(listing.objects, func(object Object) bool { return object.Name != latest.Name }) {
 		return false, err
 	}
 	l.objects.mutex.Lock()

@@ -45,10 +45,7 @@ func (l *recordLog) checkUnmarked(ctx context.Context, name sealed.Name) error {
 
 func (l *recordLog) markForDeletion(ctx context.Context, name sealed.Name) error {
 	marker := name.String() + deletionMarkerSuffix
-	err := l.store.options.Objects.Put(ctx, l.getObjectPrefix()+marker, func(output io.Writer) error {
-		_, err := output.Write([]byte{'\n'})
-		return err
-	})
+	err := l.store.options.Objects.PutMarker(ctx, l.getObjectPrefix()+marker, []byte{'\n'})
 	if err == nil {
 		_, err = l.store.options.Objects.ReadRange(ctx, l.getObjectPrefix()+marker, 0, 1)
 	}

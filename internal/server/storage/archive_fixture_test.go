@@ -27,6 +27,11 @@ var errOutage = errors.New("the store is down")
 type memoryBucket struct {
 	mutex   sync.Mutex
 	objects map[string][]byte
+	// uploads has the content of each unfinished upload.
+	uploads map[string]*bytes.Buffer
+	// beforeUpload and beforeAbort, if set, run at the start of Put and AbortUploads.
+	beforeUpload func()
+	beforeAbort  func(prefix string)
 	// intercept, if set, runs before each request and after each change. Its error fails the request.
 	intercept func(operation string) error
 	// delaysDeletions makes each deletion of a segment's object fail, and adds its name to delayedDeletions.
@@ -45,18 +50,42 @@ func (b *memoryBucket) runRequest(operation string, request func() error) error 
 	b.mutex.Lock()
 	err := request()
 	b.mutex.Unlock()
-	if b.intercept != nil && (operation == "put" || operation == "delete") {
+	if err == nil && b.intercept != nil && (operation == "put" || operation == "delete") {
 		return b.intercept("after " + operation)
 	}
 	return err
 }
 
 func (b *memoryBucket) Put(_ context.Context, name string, write func(io.Writer) error) error {
+	if b.beforeUpload != nil {
+		b.beforeUpload()
+	}
 	var content bytes.Buffer
+	b.mutex.Lock()
+	if b.uploads == nil {
+		b.uploads = map[string]*bytes.Buffer{}
+	}
+	b.uploads[name] = &content
+	b.mutex.Unlock()
 	if err := write(&content); err != nil {
 		return err
 	}
-	return b.runRequest("put", func() error { b.objects[name] = content.Bytes(); return nil })
+	return b.runRequest("put", func() error { return b.completeUpload(name) })
+}
+
+// completeUpload requires b.mutex, or that no request runs.
+func (b *memoryBucket) completeUpload(name string) error {
+	content, exists := b.uploads[name]
+	if !exists {
+		return objectstore.ErrUploadAborted
+	}
+	b.objects[name] = content.Bytes()
+	delete(b.uploads, name)
+	return nil
+}
+
+func (b *memoryBucket) PutMarker(_ context.Context, name string, content []byte) error {
+	return b.runRequest("put", func() error { b.objects[name] = content; return nil })
 }
 
 func (b *memoryBucket) ReadRange(_ context.Context, name string, offset, length int64) (data []byte, _ error) {
@@ -97,9 +126,21 @@ func (b *memoryBucket) Delete(_ context.Context, name string) error {
 	})
 }
 
-func (*memoryBucket) ListUploads(context.Context, string) ([]string, error) { return nil, nil }
+func (b *memoryBucket) ListUploads(_ context.Context, prefix string) ([]string, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.uploads)), func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
+}
 
-func (*memoryBucket) AbortUploads(context.Context, string) error { return nil }
+func (b *memoryBucket) AbortUploads(_ context.Context, prefix string) error {
+	if b.beforeAbort != nil {
+		b.beforeAbort(prefix)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	maps.DeleteFunc(b.uploads, func(name string, _ *bytes.Buffer) bool { return strings.HasPrefix(name, prefix) })
+	return nil
+}
 
 func (*memoryBucket) Create(context.Context, string, []byte) error { return errors.ErrUnsupported }
 

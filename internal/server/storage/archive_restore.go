@@ -84,7 +84,8 @@ func (s *ShardStore) provideRestoredObject(ctx context.Context, l *recordLog, so
 	if !isObjectDamage(err) {
 		return object, err
 	}
-	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(), l.getPosition(), scan); err != nil {
+	getPosition := func() (uint64, error) { return l.getPosition(), nil }
+	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(), getPosition, func(_ uint64, visit recordVisitor) error { return scan(visit) }); err != nil {
 		return object, fmt.Errorf("%w: %w", ErrNotUploaded, err)
 	}
 	err = checkObject(&object)

@@ -112,26 +112,35 @@ func (a *Archiver) provideObject(ctx context.Context, source segment, objects []
 }
 
 // uploadSuccessor uploads the records that scan visits, with every tombstone applied that was committed
-// before the call. A replica that lacked one could put erased content back into the store.
+// before the store had the upload. The erasure of a later tombstone finds the upload, and aborts it.
 func (a *Archiver) uploadSuccessor(ctx context.Context, latest *Reference, scan func(position uint64, visit recordVisitor) error) (Object, error) {
 	// The store may have been unmounted since the last listing.
 	if err := a.shard.checkStoreCountry(ctx); err != nil {
 		return Object{}, err
 	}
+	// A replica without a majority would otherwise create and abort an upload at each step.
 	if !a.config.HasCaughtUp(ctx) {
 		return Object{}, errReplicaIsBehind
 	}
+	return a.log.uploadObject(ctx, latest.deriveSuccessor(), func() (uint64, error) { return a.syncCommittedTombstones(ctx) }, scan)
+}
+
+// syncCommittedTombstones returns a synced position that covers every tombstone that was committed before the call.
+func (a *Archiver) syncCommittedTombstones(ctx context.Context) (uint64, error) {
+	if !a.config.HasCaughtUp(ctx) {
+		return 0, errReplicaIsBehind
+	}
 	if lastTombstone := a.log.erasures.getLastPosition(); lastTombstone > a.shard.GetSyncedPosition() {
 		if err := a.config.SyncTombstones(); err != nil || lastTombstone > a.shard.GetSyncedPosition() {
-			return Object{}, cmp.Or(err, errReplicaIsBehind)
+			return 0, cmp.Or(err, errReplicaIsBehind)
 		}
 	}
 	position := a.shard.GetSyncedPosition()
 	// A replica that catches up may skip to a checkpoint, which replaces its log.
 	if log, _ := a.shard.getLogs(); log != a.log {
-		return Object{}, ErrClosed
+		return 0, ErrClosed
 	}
-	return a.log.uploadObject(ctx, latest.deriveSuccessor(), position, func(visit recordVisitor) error { return scan(position, visit) })
+	return position, nil
 }
 
 // uploadFromPeers uploads a successor of lost from a peer whose files have its records, as after a restore from
@@ -271,11 +280,16 @@ func (w countingWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// uploadObject stores the records that scan visits, with the tombstones up to position applied.
-func (l *recordLog) uploadObject(ctx context.Context, name sealed.Name, position uint64, scan func(recordVisitor) error) (Object, error) {
+// uploadObject stores the records that scan visits, with the tombstones up to the result of selectPosition applied.
+// It calls selectPosition once the upload can be aborted.
+func (l *recordLog) uploadObject(ctx context.Context, name sealed.Name, selectPosition func() (uint64, error), scan func(position uint64, visit recordVisitor) error) (Object, error) {
 	object := Object{Name: name}
-	var readErr error
+	var positionErr, readErr error
 	err := l.store.options.Objects.Put(ctx, l.getObjectPrefix()+name.String(), func(output io.Writer) error {
+		var position uint64
+		if position, positionErr = selectPosition(); positionErr != nil {
+			return positionErr
+		}
 		var writer *sealed.Writer
 		builder := postingsBuilder{shardID: l.codec.shardID}
 		writeRecords := func(previousChainHash entry.Hash, records []sealed.Record) error {
@@ -289,12 +303,14 @@ func (l *recordLog) uploadObject(ctx context.Context, name sealed.Name, position
 			}
 			return err
 		}
-		if readErr = scan(writeRecords); readErr != nil {
+		if readErr = scan(position, writeRecords); readErr != nil {
 			return readErr
 		}
 		return writer.Finish(builder.encodePostings())
 	})
 	switch {
+	case positionErr != nil:
+		return object, positionErr
 	case isDamage(readErr):
 		return object, readErr
 	case err != nil:

@@ -3,7 +3,6 @@ package objectstore
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io/fs"
 	"net/http"
 	"os"
@@ -13,7 +12,12 @@ import (
 
 func (d directory) Create(ctx context.Context, name string, content []byte) error {
 	// Unlike a rename, a link fails if its target exists.
-	link := func(source, target string) error { return errors.Join(os.Link(source, target), os.Remove(source)) }
+	link := func(source, target string) error {
+		if err := os.Link(source, target); err != nil {
+			return err
+		}
+		return os.Remove(source)
+	}
 	_, err := runRequest(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), bytes.NewReader(content), link) })
 	return err
 }

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -63,12 +64,21 @@ func (d directory) Put(ctx context.Context, name string, write func(io.Writer) e
 	})
 }
 
-// runPipe connects write to read, and returns once both have returned.
+func (d directory) PutMarker(ctx context.Context, name string, content []byte) error {
+	_, err := runRequest(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), bytes.NewReader(content), os.Rename) })
+	return err
+}
+
+// runPipe connects write to read, and returns once both have returned. It calls write only after read has begun to read.
 func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
 	reader, writer := io.Pipe()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		// An empty write also blocks until the next Read.
+		if _, err := writer.Write(nil); err != nil {
+			return
+		}
 		// The wrapping keeps a reader from taking io.ErrUnexpectedEOF for the end of the object.
 		if err := write(writer); err != nil {
 			writer.CloseWithError(fmt.Errorf("produce the object: %w", err))
@@ -94,7 +104,10 @@ func writeObjectFile(path string, content io.Reader, moveFile func(source, targe
 		err = moveFile(file.Name(), path)
 	}
 	if err != nil {
-		_ = os.Remove(file.Name()) // AbortUploads removes what is left.
+		// If the removal fails otherwise, AbortUploads repeats it.
+		if errors.Is(os.Remove(file.Name()), fs.ErrNotExist) {
+			return ErrUploadAborted
+		}
 		return err
 	}
 	return fileutil.SyncDirectory(filepath.Dir(path))

@@ -26,6 +26,10 @@ func (b guardedBucket) Put(ctx context.Context, name string, write func(io.Write
 	return b.runChange(ctx, name, func() error { return b.Bucket.Put(ctx, name, write) })
 }
 
+func (b guardedBucket) PutMarker(ctx context.Context, name string, content []byte) error {
+	return b.runChange(ctx, name, func() error { return b.Bucket.PutMarker(ctx, name, content) })
+}
+
 func (b guardedBucket) Create(ctx context.Context, name string, content []byte) error {
 	return b.runChange(ctx, name, func() error { return b.Bucket.Create(ctx, name, content) })
 }

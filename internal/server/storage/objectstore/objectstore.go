@@ -17,12 +17,18 @@ const requestTimeout = 15 * time.Second
 // MaxConcurrentRequestCount is the number of requests for which a Bucket keeps its connections open.
 const MaxConcurrentRequestCount = 256
 
+// ErrUploadAborted means that Bucket.AbortUploads has ended an upload.
+var ErrUploadAborted = errors.New("the upload was aborted")
+
 // Bucket holds immutable objects under slash-separated names. It is safe for concurrent use.
 type Bucket interface {
 	// Put stores the bytes that write produces. The object appears whole or not at all, and is durable
-	// when Put succeeds. It may also appear after Put has failed.
+	// when Put succeeds. It may also appear after Put has failed, but not after AbortUploads has succeeded.
+	// Put calls write only once ListUploads and AbortUploads find the upload.
 	Put(ctx context.Context, name string, write func(io.Writer) error) error
-	// Create is Put of a small object. It fails with fs.ErrExist if another call has created or is creating name.
+	// PutMarker is Put of a small object in one request, which AbortUploads may not stop.
+	PutMarker(ctx context.Context, name string, content []byte) error
+	// Create is PutMarker that fails with fs.ErrExist if another call has created or is creating name.
 	Create(ctx context.Context, name string, content []byte) error
 	// ReadRange returns exactly length bytes. It fails with fs.ErrNotExist if the object is missing,
 	// and with io.ErrUnexpectedEOF if it is too short.
@@ -34,7 +40,7 @@ type Bucket interface {
 	// ListUploads returns a name for each unfinished call of Put under prefix. It is in the directory of
 	// that call's object, and is a valid prefix for AbortUploads.
 	ListUploads(ctx context.Context, prefix string) ([]string, error)
-	// AbortUploads removes what unfinished calls of Put have stored under prefix, and makes them fail.
+	// AbortUploads removes what unfinished calls of Put have stored under prefix, and makes them fail with ErrUploadAborted.
 	AbortUploads(ctx context.Context, prefix string) error
 	// CheckDeletion fails if the bucket would keep a copy of a deleted object.
 	CheckDeletion(ctx context.Context) error
@@ -93,7 +99,7 @@ func Claim(ctx context.Context, bucket Bucket, country string) error {
 	if err := CheckCountry(ctx, bucket, country); !errors.Is(err, ErrUnclaimed) {
 		return err
 	}
-	if err := bucket.Put(ctx, countryPrefix+country, func(io.Writer) error { return nil }); err != nil {
+	if err := bucket.PutMarker(ctx, countryPrefix+country, nil); err != nil {
 		return err
 	}
 	// This listing sees a country that claims the bucket at the same time.

@@ -91,6 +91,20 @@ func TestFailedOrAbortedUploadLeavesNoObject(t *testing.T) {
 	})
 }
 
+func TestSmallUploadCanBeAbortedBeforeItsFirstByte(t *testing.T) {
+	runOnEachBucket(t, func(t *testing.T, bucket Bucket) {
+		err := bucket.Put(t.Context(), "a/object", func(output io.Writer) error {
+			abortErr := bucket.AbortUploads(t.Context(), "a/")
+			_, err := io.WriteString(output, "erased content")
+			return errors.Join(abortErr, err)
+		})
+		remaining := testutil.Must(bucket.ListUploads(t.Context(), "a/"))
+		if listed := testutil.Must(bucket.List(t.Context(), "a/")); !errors.Is(err, ErrUploadAborted) || len(listed)+len(remaining) > 0 {
+			t.Fatalf("the aborted upload returned %v, and left the objects %v and the uploads %v", err, listed, remaining)
+		}
+	})
+}
+
 func TestBucketServesOneCountry(t *testing.T) {
 	runOnEachBucket(t, func(t *testing.T, bucket Bucket) {
 		testutil.RequireNoError(t, Claim(t.Context(), bucket, "nl"))
@@ -105,7 +119,7 @@ func TestS3ListingSpansPagesAndVersioningIsRefused(t *testing.T) {
 	const objectCount = 1001
 	bucket := createS3Bucket(t)
 	for i := range objectCount {
-		testutil.RequireNoError(t, putBytes(t, bucket, fmt.Sprintf("a/%d/object", i), []byte{1}, nil))
+		testutil.RequireNoError(t, bucket.PutMarker(t.Context(), fmt.Sprintf("a/%d/object", i), []byte{1}))
 	}
 	if listed := testutil.Must(bucket.List(t.Context(), "a/")); len(listed) != objectCount {
 		t.Fatalf("the listing has %d objects, expected %d", len(listed), objectCount)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// partBytes is the largest object that one request uploads. S3's 10,000 parts then hold any segment.
+	// partBytes is the most that one request uploads. S3's 10,000 parts then hold any segment.
 	partBytes = 32 << 20
 	// partTimeout bounds the time without progress of an upload.
 	partTimeout = 2 * time.Minute
@@ -39,12 +39,10 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return r.Reader.Read(buffer)
 }
 
-// sentBytesObserver is a minio.PutObjectOptions.Progress, which gets each buffer that the connection has taken.
-type sentBytesObserver struct{ timer *time.Timer }
-
-func (o sentBytesObserver) Read(buffer []byte) (int, error) {
-	o.timer.Reset(partTimeout)
-	return len(buffer), nil
+// partReader is a progressReader that can seek, which the client requires to retry a request.
+type partReader struct {
+	progressReader
+	io.Seeker
 }
 
 func (b *s3Bucket) Put(ctx context.Context, name string, write func(io.Writer) error) error {
@@ -52,22 +50,13 @@ func (b *s3Bucket) Put(ctx context.Context, name string, write func(io.Writer) e
 	defer cancel()
 	timer := time.AfterFunc(partTimeout, cancel)
 	defer timer.Stop()
-	return runPipe(write, func(content io.Reader) error {
-		content = progressReader{content, timer}
-		firstPart, err := io.ReadAll(io.LimitReader(content, partBytes))
-		if err != nil {
-			return err
-		}
-		if len(firstPart) == partBytes {
-			return b.putMultipart(ctx, name, io.MultiReader(bytes.NewReader(firstPart), content), sentBytesObserver{timer})
-		}
-		return b.putObject(ctx, name, bytes.NewReader(firstPart), int64(len(firstPart)), sentBytesObserver{timer})
-	})
+	return runPipe(write, func(content io.Reader) error { return b.putMultipart(ctx, name, content, timer) })
 }
 
-// putObject uses a multipart upload if size is -1. progress may be nil.
-func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader, size int64, progress io.Reader) error {
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true, Progress: progress})
+func (b *s3Bucket) PutMarker(ctx context.Context, name string, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true})
 	return err
 }
 

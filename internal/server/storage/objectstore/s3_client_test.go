@@ -49,7 +49,7 @@ func TestOnlyTheConfiguredHostGetsRequests(t *testing.T) {
 		var host string
 		bucket, err := openWithHandler(query, func(_ http.ResponseWriter, request *http.Request) { host = request.URL.Host })
 		if err == nil {
-			testutil.RequireNoError(t, putBytes(t, bucket, "a/object", []byte{1}, nil))
+			testutil.RequireNoError(t, bucket.PutMarker(t.Context(), "a/object", []byte{1}))
 		}
 		if host != expectedHost {
 			t.Errorf("%s: the request went to %q after error %v, expected %q", query, host, err, expectedHost)
@@ -76,9 +76,9 @@ func TestNoRequestIsAnonymous(t *testing.T) {
 	writeKey("first")
 	bucket := testutil.Must(openWithHandler("region=eu-west-1", recordRequest))
 	writeKey("second")
-	testutil.RequireNoError(t, putBytes(t, bucket, "a/object", []byte{1}, nil))
+	testutil.RequireNoError(t, bucket.PutMarker(t.Context(), "a/object", []byte{1}))
 	testutil.RequireNoError(t, os.Remove(path))
-	if err := putBytes(t, bucket, "a/object", []byte{1}, nil); err == nil || len(authorizations) != 1 || !strings.Contains(authorizations[0], "second") {
+	if err := bucket.PutMarker(t.Context(), "a/object", []byte{1}); err == nil || len(authorizations) != 1 || !strings.Contains(authorizations[0], "second") {
 		t.Errorf("the upload without a key returned %v, and the requests were %q; expected one with the second key", err, authorizations)
 	}
 }
@@ -120,7 +120,11 @@ func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 	setEnvironmentKey(t, "test-key", "test-secret")
 	for _, interval := range []time.Duration{partTimeout / 2, 2 * partTimeout} {
 		synctest.Test(t, func(t *testing.T) {
-			bucket := testutil.Must(openWithHandler("region=eu-west-1", func(_ http.ResponseWriter, request *http.Request) {
+			bucket := testutil.Must(openWithHandler("region=eu-west-1", func(response http.ResponseWriter, request *http.Request) {
+				if !request.URL.Query().Has("partNumber") {
+					_, _ = io.WriteString(response, "<Result><Bucket>bucket</Bucket><UploadId>1</UploadId></Result>")
+					return
+				}
 				for err := error(nil); err == nil; _, err = io.CopyN(io.Discard, request.Body, 1<<10) {
 					time.Sleep(interval)
 				}

@@ -1,10 +1,14 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -13,33 +17,46 @@ import (
 // may have parts. MinIO lists multipart uploads only by their whole key, so nothing else would find them.
 const uploadMarkerPrefix = "uploads/"
 
-// markingReader calls putMarker before its first read.
-type markingReader struct {
-	io.Reader
-	putMarker func() error
-	isMarked  bool
-}
-
-func (r *markingReader) Read(buffer []byte) (int, error) {
-	if !r.isMarked {
-		if err := r.putMarker(); err != nil {
-			return 0, newTransferError(err)
-		}
-		r.isMarked = true
-	}
-	return r.Reader.Read(buffer)
-}
-
-// putMultipart writes the marker when the client first reads content, which is after it has created the upload.
-// AbortUploads could delete an earlier marker without finding its upload.
-func (b *s3Bucket) putMultipart(ctx context.Context, name string, content, progress io.Reader) error {
-	marker := uploadMarkerPrefix + name
-	putMarker := func() error { return b.putObject(ctx, marker, strings.NewReader(""), 0, nil) }
-	if err := b.putObject(ctx, name, &markingReader{Reader: content, putMarker: putMarker}, -1, progress); err != nil {
+// putMultipart uploads content of any size, because nothing can abort a single request. It resets timer at each progress.
+func (b *s3Bucket) putMultipart(ctx context.Context, name string, content io.Reader, timer *time.Timer) error {
+	key, marker := b.prefix+name, uploadMarkerPrefix+name
+	uploadID, err := b.client.NewMultipartUpload(ctx, b.bucket, key, minio.PutObjectOptions{})
+	if err != nil {
 		return err
 	}
-	_ = b.Delete(ctx, marker) // AbortUploads removes what is left.
-	return nil
+	// AbortUploads could delete an earlier marker without finding its upload.
+	if err = b.PutMarker(ctx, marker, nil); err == nil {
+		err = b.completeUpload(ctx, key, uploadID, content, timer)
+	}
+	if err == nil || ignoreCode(b.client.AbortMultipartUpload(ctx, b.bucket, key, uploadID), "NoSuchUpload") == nil {
+		_ = b.Delete(ctx, marker) // AbortUploads removes what is left.
+	}
+	if minio.ToErrorResponse(err).Code == "NoSuchUpload" {
+		return ErrUploadAborted
+	}
+	return err
+}
+
+// completeUpload sends content as the parts of uploadID, and makes them an object.
+func (b *s3Bucket) completeUpload(ctx context.Context, key, uploadID string, content io.Reader, timer *time.Timer) error {
+	var parts []minio.CompletePart
+	for {
+		data, err := io.ReadAll(io.LimitReader(progressReader{content, timer}, partBytes))
+		if err != nil {
+			return err
+		}
+		if len(data) == 0 && len(parts) > 0 {
+			_, err := b.client.CompleteMultipartUpload(ctx, b.bucket, key, uploadID, parts, minio.PutObjectOptions{})
+			return err
+		}
+		reader, checksum := bytes.NewReader(data), md5.Sum(data)
+		options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(checksum[:]), DisableContentSha256: true}
+		part, err := b.client.PutObjectPart(ctx, b.bucket, key, uploadID, len(parts)+1, partReader{progressReader{reader, timer}, reader}, reader.Size(), options)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
+	}
 }
 
 func (b *s3Bucket) listMultipartUploads(ctx context.Context, prefix string) (uploads []minio.ObjectMultipartInfo, err error) {

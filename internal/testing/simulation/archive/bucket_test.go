@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,6 +37,8 @@ const (
 type bucket struct {
 	mutex   sync.Mutex
 	objects map[string][]byte
+	// uploads has the names of the unfinished uploads.
+	uploads map[string]bool
 	// delayedChanges are called with mutex held.
 	delayedChanges []func()
 	// fault applies to every request.
@@ -99,15 +102,32 @@ func (c connection) requestChange(ctx context.Context, description string, chang
 	return errUnreachable
 }
 
+// Put requires an object to lack what was erased before the store had its upload, since no abort for those tombstones is due.
 func (c connection) Put(ctx context.Context, name string, write func(io.Writer) error) error {
+	var creationPosition uint64
+	err := c.requestChange(ctx, "create the upload "+name, func() { c.uploads[name], creationPosition = true, c.process.cluster.committedPosition })
+	if err != nil {
+		return err
+	}
 	var content bytes.Buffer
 	if err := write(&content); err != nil {
 		return err
 	}
-	if isSegmentName(name) {
-		c.process.cluster.checkObject(name, content.Bytes(), c.process.stepStartPosition)
-	}
-	return c.requestChange(ctx, "put "+name, func() { c.objects[name] = content.Bytes() })
+	c.process.cluster.checkObject(name, content.Bytes(), max(creationPosition, c.process.stepStartPosition))
+	var abortErr error
+	err = c.requestChange(ctx, "put "+name, func() {
+		if !c.uploads[name] {
+			abortErr = objectstore.ErrUploadAborted
+			return
+		}
+		c.objects[name] = content.Bytes()
+		delete(c.uploads, name)
+	})
+	return cmp.Or(err, abortErr)
+}
+
+func (c connection) PutMarker(ctx context.Context, name string, content []byte) error {
+	return c.requestChange(ctx, "put "+name, func() { c.objects[name] = content })
 }
 
 func (c connection) Delete(ctx context.Context, name string) error {
@@ -147,9 +167,18 @@ func (c connection) List(ctx context.Context, prefix string) (objects []objectst
 	return objects, nil
 }
 
-func (connection) ListUploads(context.Context, string) ([]string, error) { return nil, nil }
+func (c connection) ListUploads(_ context.Context, prefix string) (names []string, _ error) {
+	c.update(func() { names = slices.Sorted(maps.Keys(c.uploads)) })
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
+}
 
-func (connection) AbortUploads(context.Context, string) error { return nil }
+func (c connection) AbortUploads(ctx context.Context, prefix string) error {
+	names, err := c.ListUploads(ctx, prefix)
+	for _, name := range names {
+		err = errors.Join(err, c.requestChange(ctx, "abort "+name, func() { delete(c.uploads, name) }))
+	}
+	return err
+}
 
 func (connection) Create(context.Context, string, []byte) error { return errors.ErrUnsupported }
 

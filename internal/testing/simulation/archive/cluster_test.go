@@ -292,7 +292,7 @@ func (c *cluster) checkFinalState() {
 
 func runSeed(t *testing.T, seed uint64) map[string]int {
 	random := rand.New(rand.NewPCG(seed, 0))
-	c := &cluster{model: newModel(t, random), t: t, random: random, bucket: bucket{objects: map[string][]byte{"country/nl": nil}}, committedPosition: 1, replacesDisks: seed%3 > 0, counts: map[string]int{}}
+	c := &cluster{model: newModel(t, random), t: t, random: random, bucket: bucket{objects: map[string][]byte{"country/nl": nil}, uploads: map[string]bool{}}, committedPosition: 1, replacesDisks: seed%3 > 0, counts: map[string]int{}}
 	for range nodeCount {
 		c.nodes = append(c.nodes, &node{disk: vfs.NewCrashableMem(), localHistoryBytes: []int64{1, 1, 40_000, 120_000}[random.IntN(4)]})
 	}
