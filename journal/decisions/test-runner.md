@@ -34,6 +34,8 @@ None of these passed: their failures are below, or were regressions of other cha
 cores, its log grows while it waits for them, and it then exceeds its timeouts. A low priority for whole commands was another: the 32-bit
 tests and the TypeScript tests starved. `costs.txt` has each job's shortest run, since a run on a busy machine underestimates its cores.
 
+The first passing runs, on fresh clones beside other work, took 483 s at bff5970 and 573 s at 5b9744d. The serial script took 2,127 s at c66c6c6.
+
 The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight times as long under the race detector.
 `GOMAXPROCS=4` for the nodes saved nothing: 3.1 CPU seconds in place of 3.2 for one test.
 

@@ -31,4 +31,4 @@ so the key signed there under the former broker's grant for every type. Both cas
 **Open at this review.** A key that used a broker only in the country's shard, and its successor only in a port, keeps the former's pin there. The two logs have no common order,
 so the port cannot tell this from a change in the other direction. The port has since come to [require `accept`](../decisions/consent-pins.md) there.
 
-Another model read the code of that fix (1d6ba7d), of 405cc35, 9ceec00, f95ab48 and 91a8aa8, and most of 64ab3f9, and found no fault.
+Another model read the code of that fix (1d6ba7d), of 405cc35, 9ceec00, f95ab48, 91a8aa8, 18ef5cb, dceb946 and 08daad0, and most of 64ab3f9, and found no fault.
