@@ -56,6 +56,7 @@ The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight
 | `TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog` | 2 of 3 full runs | `status --wait` had to precede a wipe 10 s after a node's start. | It waits for health apart from the problem that this wipe reports. |
 | `TestOperationsGuideRunsUnderLoadWithNoFailedAppend` | 1 overloaded run | Its final replays, one after another, exceeded two minutes. | They run concurrently, within the same limit. |
 | `TestCheckerCatchesAMissingFsync` | 1 full run | The defective build lost nothing. A stall of over 1 s before the power loss has that effect, since the simulated cache then writes everything back. That this happened is inferred. | The cache keeps its last 32 unsynced sectors. With an injected stall, 0 of 5 runs fail in place of 5. |
+| `TestHangingS3StoreDelaysOnlyReadsOfOldRecords` | 1 full run | SeaweedFS failed every write for two minutes, probably because a second one ran on the machine: it names its gRPC sockets by port alone. Starting a second one with equal ports stalled the store's tests for 70 s, until they were stopped. | Each run has its own ports, and then passes beside a second server. |
 | Tests of archived countries | 2 in the first run | Their ports are fixed, and they no longer share a process. | `harness.LockFixedPorts` |
 
 The fan-out's simulation is still not exactly repeatable. With slow relays, ten runs of seed 2 gave 8 to 9 ms, of seed 3 gave 11 to 13,
