@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/bench"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -41,6 +39,9 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 	flags.Float64Var(&options.EraseFraction, "erase-fraction", 0, "erase and compact this `FRACTION` of the keys, a quarter into the measurement")
 	flags.DurationVar(&options.Retention, "retention", 0, "replace all keys by new ones, and expire rows, after this `DURATION`")
 	flags.IntVar(&options.SampleRate, "sample-rate", 0, "record the visible latency of at most `R` entries a second and shard")
+	flags.IntVar(&options.UploadWriters, "upload-writers", 0, "`N` further writers upload a backlog to the busiest shard, in the second quarter of the measurement")
+	flags.BoolVar(&options.Trace, "trace", false, "report each stage's share of the latency")
+	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write each process's CPU profile to `DIRECTORY`")
 }
 
 // completeWorkload fills in the defaults that depend on other flags.
@@ -102,7 +103,6 @@ with each other. A violation gives exit code 5.`,
 	flags.StringVar(&followerSignal, "follower-signal", "", "send that `SIGNAL` to one of its followers instead")
 	flags.StringVar(&options.ObjectStore, "object-store", "", "archive sealed segments under this file:// or s3:// `URL`, and leave them there")
 	flags.Int64Var(&options.LocalHistoryBytes, "local-history-bytes", 0, "with --object-store, keep `B` bytes of sealed segments on each node (default 2 GiB)")
-	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write each process's CPU profile to `DIRECTORY`")
 	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
 	command.AddCommand(newBenchPlanCommand(app), newBenchHostCommand(app), newBenchReportCommand(app), newBenchWorkerCommand(app))
 	return command
@@ -141,72 +141,4 @@ func parseCPUList(text string) ([]int, error) {
 		}
 	}
 	return cpus, nil
-}
-
-func formatMilliseconds(milliseconds *float64) string {
-	if milliseconds == nil {
-		return "-"
-	}
-	return fmt.Sprintf("%.1f", *milliseconds)
-}
-
-func formatLatencies(latencies bench.Latencies) string {
-	return fmt.Sprintf("ack p50 %s ms, p99 %s ms; visible p50 %s ms, p99 %s ms; delivery p99 %s ms",
-		formatMilliseconds(latencies.AckP50), formatMilliseconds(latencies.AckP99),
-		formatMilliseconds(latencies.VisibleP50), formatMilliseconds(latencies.VisibleP99), formatMilliseconds(latencies.DeliveryP99))
-}
-
-func formatSummary(summary bench.Summary) string {
-	return fmt.Sprintf("%.0f acknowledged/s; %s; longest receipt gap %.0f ms; %d errors",
-		summary.AcknowledgedPerSecond, formatLatencies(summary.Latencies), summary.MaxReceiptGap, summary.ErrorCount)
-}
-
-// printBenchReport prints the summary last, and fails if there was a violation.
-func (app *application) printBenchReport(report *bench.Report, hasTimeline bool) error {
-	if hasTimeline {
-		for _, shard := range report.Shards {
-			app.printResult(shard, "%s: %s", shard.Shard, formatSummary(shard.Summary))
-		}
-		for _, host := range report.ViewHosts {
-			app.printResult(host, "%s on %s: %s", host.Shard, host.Host, formatLatencies(host.Latencies))
-		}
-		for _, second := range report.Timeline {
-			app.printResult(second, "second %d of %s: %s", second.Second, cmp.Or(second.Shard, "all shards"), formatLatencies(second.Latencies))
-		}
-	}
-	if restart := report.Restart; restart != nil {
-		app.printText("restart: %d views (%d from snapshots or saved states) served after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
-			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
-		app.printText("restart: stopped after %.2f s, half after %.2f s; loaded after %.2f s, half after %.2f s",
-			restart.AllStoppedSeconds, restart.MedianStoppedSeconds, restart.AllLoadedSeconds, restart.MedianLoadedSeconds)
-	}
-	if erasure := report.Erasure; erasure != nil {
-		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))
-	}
-	if report.Fault.Time > 0 {
-		app.printText("recovery: latency was normal %s ms after the fault", formatMilliseconds(report.RecoveryTime))
-	}
-	if report.CheckedReadCount+report.ReadErrorCount > 0 {
-		app.printText("reads of own events: p99 %s ms; %d checked, %d errors", formatMilliseconds(report.ReadP99), report.CheckedReadCount, report.ReadErrorCount)
-	}
-	if report.SharedClient {
-		app.printText("shared client: the writers cost less than real ones")
-	}
-	if report.ServerCores != nil {
-		app.printText("cores: nodes %.2f, views %.2f, writers %.2f, stolen by the hypervisor %.2f",
-			*report.ServerCores, report.ViewCores, report.WriterCores, *report.StolenCores)
-	}
-	app.printText("checked: %d receipts against the log, %d view digests against each other", report.CheckedReceiptCount, report.ComparedDigestCount)
-	app.printResult(report, "%s; %d violations", formatSummary(report.Summary), report.ViolationCount)
-	if report.ViolationCount > 0 {
-		return markReported(app.reportViolations(report), exitIntegrity)
-	}
-	return nil
-}
-
-func (app *application) reportViolations(report *bench.Report) error {
-	for _, violation := range report.Violations {
-		app.printNotice("violation: %s", violation)
-	}
-	return entry.Errorf(entry.CodeChainMismatch, "the run had %d violations", report.ViolationCount)
 }

@@ -14,6 +14,7 @@ import (
 
 func newBenchPlanCommand(app *application) *cobra.Command {
 	var options bench.LocalOptions
+	var onlyCountries []string
 	command := &cobra.Command{
 		Use:   "plan TOPOLOGY DIRECTORY",
 		Short: "Create a cluster's files and a load plan for several machines",
@@ -30,7 +31,10 @@ Copy DIRECTORY to every host, start each printed node there with 'chainlog serve
 			if err := provision.ReadTopologyFile(arguments[0], &topology); err != nil {
 				return asUsageError(err)
 			}
-			nodes, err := bench.CreatePlan(arguments[1], topology, options.Workload, options.ShardCount, options.ReplicaCount)
+			nodes, err := bench.CreatePlan(arguments[1], topology, bench.PlanOptions{
+				Workload: options.Workload, ShardCount: options.ShardCount, ReplicaCount: options.ReplicaCount,
+				OnlyCountries: onlyCountries, ProfileDirectory: options.ProfileDirectory,
+			})
 			for _, node := range nodes {
 				app.printResult(node, "%s %s %s", node.Host, node.Name, node.Directory)
 			}
@@ -38,6 +42,7 @@ Copy DIRECTORY to every host, start each printed node there with 'chainlog serve
 		},
 	}
 	addWorkloadFlags(command.Flags(), &options)
+	command.Flags().StringSliceVar(&onlyCountries, "only-countries", nil, "keep only the share of these `COUNTRIES`, such as nl,pl")
 	return command
 }
 
@@ -73,7 +78,7 @@ func newBenchHostCommand(app *application) *cobra.Command {
 
 func newBenchReportCommand(app *application) *cobra.Command {
 	var hasTimeline bool
-	fault := bench.Fault{IsLowerBound: true}
+	options := bench.ReportOptions{Fault: bench.Fault{IsLowerBound: true}}
 	command := &cobra.Command{
 		Use:     "report DIRECTORY RESULT_DIRECTORY...",
 		Short:   "Merge the result files of a plan's hosts",
@@ -84,17 +89,18 @@ func newBenchReportCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if fault.Time < 0 || fault.Time >= plan.Duration {
-				return newUsageError("--fault-after is %s; expected a time within the measured %s", fault.Time, plan.Duration)
+			if options.Fault.Time < 0 || options.Fault.Time >= plan.Duration {
+				return newUsageError("--fault-after is %s; expected a time within the measured %s", options.Fault.Time, plan.Duration)
 			}
-			report, err := bench.BuildReport(plan, fault, arguments[1:]...)
+			report, err := bench.BuildReport(plan, options, arguments[1:]...)
 			if err != nil {
 				return err
 			}
 			return app.printBenchReport(report, hasTimeline)
 		},
 	}
-	command.Flags().DurationVar(&fault.Time, "fault-after", 0, "report the recovery from a fault that followed the first `DURATION` of the measurement")
+	command.Flags().DurationVar(&options.Fault.Time, "fault-after", 0, "report the recovery from a fault that followed the first `DURATION` of the measurement")
+	command.Flags().BoolVar(&options.IsPartial, "partial", false, "name the workers without a result, and count their events and views as failed")
 	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
 	return command
 }

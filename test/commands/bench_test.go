@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -90,4 +91,15 @@ func TestBenchRunsPlanFromTopology(t *testing.T) {
 	harness.Run(t, "", "bench", "host", planDirectory, host, "--start-time", time.Now().Format(time.RFC3339),
 		"--output-directory", directory, "--cache-directory", directory).RequireExitCode(t, 0)
 	decodeCheckedReport(t, harness.Run(t, "", "bench", "report", planDirectory, directory, "--json"), 2)
+}
+
+func TestBenchTracesStagesAndUploadsABacklog(t *testing.T) {
+	t.Parallel()
+	report := decodeCheckedReport(t, runBench(t, "--trace", "--upload-writers", "1", "--views", "0", "--replica-count", "1"), 0)
+	if report.Upload == nil || report.Upload.AcknowledgedPerSecond == 0 || report.Upload.ErrorCount != 0 {
+		t.Errorf("got upload %+v, expected receipts and no error", report.Upload)
+	}
+	if len(report.Traces) != 1 || !slices.ContainsFunc(report.Traces[0].Stages, func(stage bench.StageReport) bool { return stage.Name == "replicate" && stage.Mean > 0 }) {
+		t.Errorf("got traces %+v, expected one with the time of replication", report.Traces)
+	}
 }

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,14 +38,15 @@ const (
 
 // Queue holds the pending appends of one shard.
 type Queue struct {
-	// Statistics is updated as results are sent.
+	// Statistics and Stages are updated as results are sent.
 	Statistics Statistics
+	Stages     StageTotals
 
 	name    entry.ShardName
 	shardID entry.Hash
 	shard   Target
 	budget  *Budget
-	// observeStages receives the times of the oldest entry of each batch.
+	// observeStages receives the times of one random entry of each batch.
 	observeStages func(*StageTimes)
 	// pendingBytes is the shard's part of the budget.
 	pendingBytes      atomic.Int64
@@ -202,8 +204,9 @@ func (q *Queue) submitBatch(batch []*attempt) {
 		submissions[i] = replica.Submission{Prepared: pending.result.Prepared, Condition: pending.condition, ForPort: pending.forPort, Tag: pending}
 		submittedBytes += pending.chargedBytes
 	}
-	valid[0].stageTimes = &StageTimes{StageQueue: now.Sub(valid[0].arrivedAt)}
-	valid[0].endStage(StageCheck)
+	sample := valid[rand.IntN(len(valid))]
+	sample.stageTimes, sample.sampledCount = &StageTimes{StageQueue: now.Sub(sample.arrivedAt)}, len(valid)
+	sample.endStage(StageCheck)
 	q.useCredit(submittedBytes)
 	q.shard.Submit(submissions)
 }

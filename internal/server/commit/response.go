@@ -52,6 +52,7 @@ func (q *Queue) buildResponse(attempts []*attempt) *api.AppendResponse {
 		case finished.stageTimes != nil && finished.source != nil:
 			finished.endStage(StageRespond)
 			q.observeStages(finished.stageTimes)
+			q.Stages.addSample(finished.stageTimes, finished.sampledCount)
 		}
 	}
 	q.Statistics.SavedCount.Add(savedCount)

@@ -11,7 +11,6 @@ package commit
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -57,25 +56,3 @@ type Target interface {
 type Statistics struct {
 	SavedCount, RefusedCount, UnknownCount, OverloadedCount atomic.Uint64
 }
-
-// Stage is a part of a saved entry's time in the node.
-type Stage int
-
-// The stages, in order.
-const (
-	StageQueue Stage = iota
-	StageCheck
-	StageReplicate
-	StageApply
-	StageHead
-	StageRespond
-	StageCount
-)
-
-// String returns the stage's metric label.
-func (s Stage) String() string {
-	return [StageCount]string{"queue", "check", "replicate", "apply", "head", "respond"}[s]
-}
-
-// StageTimes holds the end of each stage, as the time since an entry's arrival.
-type StageTimes [StageCount]time.Duration

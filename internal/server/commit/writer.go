@@ -46,8 +46,9 @@ type attempt struct {
 	result       replica.Result
 	// source, if not nil, proves a saved attempt.
 	source *receiptSource
-	// stageTimes is nil unless the attempt is its batch's sample.
-	stageTimes *StageTimes
+	// stageTimes is nil unless the attempt is its batch's sample, and stands for sampledCount entries.
+	stageTimes   *StageTimes
+	sampledCount int
 }
 
 func (a *attempt) endStage(stage Stage) {

@@ -51,7 +51,7 @@ func newMetrics(node *Node) *metrics {
 	m := &metrics{
 		node: node,
 		appendLatency: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "chainlog_append_duration_seconds", Help: "Time from the arrival of an append to its receipt; the oldest entry of each batch.",
+			Name: "chainlog_append_duration_seconds", Help: "Time from the arrival of an append to its receipt; one random entry of each batch.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
 		}),
 		stageDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{

@@ -102,7 +102,7 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	report, err := BuildReport(plan, Fault{Time: measured.signalTime}, directory)
+	report, err := BuildReport(plan, ReportOptions{Fault: Fault{Time: measured.signalTime}}, directory)
 	if err == nil {
 		report.ServerCores, report.StolenCores = measured.serverCores, measured.stolenCores
 	}
@@ -171,6 +171,7 @@ func (p *Plan) addLocalWorkers() {
 		writerCount = max(writerCount, 1+(p.Connections-1)/maxWorkerClients)
 	}
 	p.addWorkers(RoleWriter, listIndexes(len(p.Shards)), make([]string, writerCount))
+	p.addUploadWorker("")
 	p.addWorkers(RoleView, listIndexes(len(p.Shards)), make([]string, max(1, min(p.Views, runtime.NumCPU()/2))))
 	// Each role shares half of the cores. Processes that all size themselves for the whole machine
 	// spend it on spinning threads.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -54,27 +55,39 @@ type PlannedNode struct {
 	Directory string `json:"directory"`
 }
 
+// PlanOptions describes a run on several machines.
+type PlanOptions struct {
+	Workload
+	ShardCount, ReplicaCount int
+	// OnlyCountries, if set, keeps only these countries' share of the workload.
+	OnlyCountries []string
+	// ProfileDirectory, if set, receives each worker's CPU profile on its host.
+	ProfileDirectory string
+}
+
 // CreatePlan writes to directory a new cluster's files and the plan of a run on it.
-func CreatePlan(directory string, topology Topology, workload Workload, shardCount, replicaCount int) ([]PlannedNode, error) {
-	if err := cmp.Or(workload.Validate(), topology.validate(workload, shardCount)); err != nil {
+func CreatePlan(directory string, topology Topology, options PlanOptions) ([]PlannedNode, error) {
+	workload := options.Workload
+	countries, err := topology.keepCountries(options.OnlyCountries)
+	if err := cmp.Or(err, workload.Validate(), topology.validate(workload, len(countries), options.ShardCount)); err != nil {
 		return nil, err
-	}
-	var countries []string
-	for _, hosts := range topology.Countries {
-		countries = append(countries, hosts.Country)
 	}
 	workload.SampleRate = cmp.Or(workload.SampleRate, defaultSampleRate)
 	topology.BasePort = cmp.Or(topology.BasePort, defaultBasePort)
-	plan := newPlan(workload, nameShards(shardCount, countries))
+	plan := newPlan(workload, nameShards(options.ShardCount, countries))
+	plan.Shards = slices.DeleteFunc(plan.Shards, func(shard ShardPlan) bool { return !slices.Contains(topology.listCountries(), shard.Name.GetCountry()) })
+	plan.ProfileDirectory = options.ProfileDirectory
 	plan.ConfigPath, plan.EgressBytesPerSecond = provision.ConfigFileName, topology.EgressBytesPerSecond
 
 	var nodes []PlannedNode
 	nodeCounts := map[string]int{}
-	for countryIndex, hosts := range topology.Countries {
-		country := provision.Topology{Country: hosts.Country, ReplicaCount: replicaCount}
+	for _, hosts := range topology.Countries {
+		country := provision.Topology{Country: hosts.Country, ReplicaCount: options.ReplicaCount}
 		var shardIndexes []int
-		for index := countryIndex; index < shardCount; index += len(countries) {
-			shardIndexes, country.Shards = append(shardIndexes, index), append(country.Shards, string(plan.Shards[index].Name))
+		for index, shard := range plan.Shards {
+			if shard.Name.GetCountry() == hosts.Country {
+				shardIndexes, country.Shards = append(shardIndexes, index), append(country.Shards, string(shard.Name))
+			}
 		}
 		for index, host := range hosts.NodeHosts {
 			name, port := fmt.Sprintf("%s-%d", hosts.Country, index+1), topology.BasePort+nodeCounts[host]
@@ -100,6 +113,9 @@ func CreatePlan(directory string, topology Topology, workload Workload, shardCou
 			return nil, err
 		}
 		plan.addWorkers(RoleWriter, shardIndexes, hosts.WriterHosts)
+		if slices.Contains(shardIndexes, 0) {
+			plan.addUploadWorker(hosts.WriterHosts[len(hosts.WriterHosts)-1])
+		}
 		plan.addWorkers(RoleView, shardIndexes, hosts.ViewHosts)
 	}
 	plan.IsTemporary = true
@@ -109,10 +125,39 @@ func CreatePlan(directory string, topology Topology, workload Workload, shardCou
 
 func joinPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-func (t Topology) validate(workload Workload, shardCount int) error {
-	if len(t.Countries) == 0 || shardCount < len(t.Countries) || shardCount > maxShardCount {
+func (t *Topology) listCountries() (countries []string) {
+	for _, hosts := range t.Countries {
+		countries = append(countries, hosts.Country)
+	}
+	return countries
+}
+
+// keepCountries removes all but the selected countries, if there are any. It returns the countries that
+// divide the workload: the topology's, or countryCodes if the topology lists only the selected ones.
+func (t *Topology) keepCountries(selected []string) ([]string, error) {
+	countries := t.listCountries()
+	if len(selected) == 0 {
+		return countries, nil
+	}
+	t.Countries = slices.DeleteFunc(slices.Clone(t.Countries), func(hosts CountryHosts) bool { return !slices.Contains(selected, hosts.Country) })
+	if len(t.Countries) == len(countries) {
+		countries = countryCodes
+	}
+	for _, country := range selected {
+		if !slices.Contains(t.listCountries(), country) {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "selected country %q is not in the topology", country)
+		}
+		if !slices.Contains(countries, country) {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "selected country %q is none of %v; list every country of the full plan in the topology", country, countries)
+		}
+	}
+	return countries, nil
+}
+
+func (t *Topology) validate(workload Workload, countryCount, shardCount int) error {
+	if countryCount == 0 || shardCount < countryCount || shardCount > maxShardCount {
 		return entry.Errorf(entry.CodeInvalidArgument, "the topology has %d countries and shard count is %d; expected at least one country, a shard for each, and at most %d shards",
-			len(t.Countries), shardCount, maxShardCount)
+			countryCount, shardCount, maxShardCount)
 	}
 	for _, hosts := range t.Countries {
 		if len(hosts.WriterHosts) == 0 || (len(hosts.ViewHosts) == 0 && workload.Views > 0) {

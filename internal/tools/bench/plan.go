@@ -69,6 +69,10 @@ type Workload struct {
 	Retention time.Duration `json:"retention"`
 	// SampleRate limits the events per second and shard whose visible latency is recorded; 0 records all that fit in memory.
 	SampleRate int `json:"sample_rate"`
+	// UploadWriters further writers append to the busiest shard as fast as it accepts, during the second quarter of Duration.
+	UploadWriters int `json:"upload_writers"`
+	// Trace reports each stage's share of the latency.
+	Trace bool `json:"trace"`
 }
 
 // Validate reports the first field that is out of range.
@@ -91,6 +95,7 @@ func (w *Workload) Validate() error {
 		{"erase fraction", w.EraseFraction, 0, 1},
 		{"retention (seconds)", w.Retention.Seconds(), 0, 86400},
 		{"sample rate", float64(w.SampleRate), 0, 1e8},
+		{"upload writers", float64(w.UploadWriters), 0, maxWorkerClients},
 	} {
 		if !(field.value >= field.minimum && field.value <= field.maximum) {
 			return entry.Errorf(entry.CodeInvalidArgument, "%s is %.10g; expected %.10g to %.10g", field.name, field.value, field.minimum, field.maximum)
@@ -127,6 +132,8 @@ type Task struct {
 	ShardIndex int `json:"shard_index"`
 	First      int `json:"first"`
 	Count      int `json:"count"`
+	// IsUpload marks the connections of the UploadWriters, whose indexes follow those of the shard's others.
+	IsUpload bool `json:"is_upload,omitempty"`
 }
 
 // WorkerPlan is the work of one process.

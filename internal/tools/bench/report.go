@@ -52,7 +52,9 @@ type HostReport struct {
 // RestartReport covers the views that started under load.
 type RestartReport struct {
 	ViewCount int `json:"view_count"`
-	// RestoredCount is how many of them started from a snapshot or their saved state.
+	// FailedCount further views have no result. The times do not cover them.
+	FailedCount int `json:"failed_count"`
+	// RestoredCount is how many started from a snapshot or their saved state.
 	RestoredCount int `json:"restored_count"`
 	// These are the times from the restart until half of them, and all, had stopped, had loaded their rows, and served.
 	MedianStoppedSeconds float64 `json:"median_stopped_seconds"`
@@ -107,6 +109,11 @@ type Report struct {
 	ClockError float64        `json:"clock_error_ms"`
 	Restart    *RestartReport `json:"restart,omitempty"`
 	Erasure    *ErasureReport `json:"erasure,omitempty"`
+	Upload     *UploadReport  `json:"upload,omitempty"`
+	// Traces cover the busiest shard, and all others.
+	Traces []TraceReport `json:"traces,omitempty"`
+	// MissingWorkers have no result, in a partial report.
+	MissingWorkers []MissingWorker `json:"missing_workers,omitempty"`
 
 	Shards []ShardReport `json:"-"`
 	// ViewHosts has the visible latency of the busiest shard on each host, in a run on several machines.
@@ -161,22 +168,41 @@ type reportBuilder struct {
 	violations  violations
 }
 
+// ReportOptions describes what the result files do not.
+type ReportOptions struct {
+	Fault Fault
+	// IsPartial counts the events and views of a worker without a result as failed. Otherwise that is an error.
+	IsPartial bool
+}
+
 // BuildReport merges the result files of plan's workers, which are anywhere under directories.
-func BuildReport(plan *Plan, fault Fault, directories ...string) (*Report, error) {
+func BuildReport(plan *Plan, options ReportOptions, directories ...string) (*Report, error) {
 	results, err := loadResults(plan, directories)
 	if err != nil {
 		return nil, err
 	}
-	return mergeResults(plan, fault, results), nil
+	missing := replaceMissingResults(plan, results)
+	if len(missing) == len(results) || len(missing) > 0 && !options.IsPartial {
+		return nil, entry.Errorf(entry.CodeNotFound, "%d of %d workers have no result under %v, such as worker %d on host %q; see that worker's output",
+			len(missing), len(results), directories, missing[0].Index, missing[0].Host)
+	}
+	report := mergeResults(plan, options.Fault, results)
+	report.MissingWorkers = missing
+	return report, nil
 }
 
 func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
 	b := &reportBuilder{plan: plan, total: newLatencyHistograms(), readLatency: histogram{}, timeline: newTimeline(plan.Duration)}
 	b.ErrorCounts, b.Fault, b.SharedClient = map[entry.Code]uint64{}, fault, plan.SharedClient
 	writers, views := make([][]*writerResult, len(plan.Shards)), make([][]*viewResult, len(plan.Shards))
+	var upload *writerResult
 	for _, result := range results {
 		for _, writer := range result.Writers {
-			writers[writer.ShardIndex] = append(writers[writer.ShardIndex], writer)
+			if writer.IsUpload {
+				upload = writer
+			} else {
+				writers[writer.ShardIndex] = append(writers[writer.ShardIndex], writer)
+			}
 		}
 		for _, view := range result.Views {
 			views[view.ShardIndex] = append(views[view.ShardIndex], view)
@@ -201,6 +227,12 @@ func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
 	b.ReadP99 = b.readLatency.getQuantile(0.99)
 	if fault.Time > 0 {
 		b.RecoveryTime = computeRecoveryTime(b.listEventLatencies(writers[0], views[0]), fault, plan.Duration)
+	}
+	if upload != nil {
+		b.addUpload(upload, b.listEventLatencies(writers[0], views[0]))
+	}
+	if plan.Trace {
+		b.Traces = buildTraces(plan, results[0].NodeStages, writers, views)
 	}
 	b.ViolationCount, b.Violations = b.violations.Count, b.violations.Examples
 	if plan.RestartViews {
@@ -330,6 +362,7 @@ func (b *reportBuilder) addRestart(results []*workerResult) {
 		for _, view := range result.Views {
 			stopTimes, loadTimes, startTimes = append(stopTimes, view.StopTimes...), append(loadTimes, view.LoadTimes...), append(startTimes, view.StartTimes...)
 			b.Restart.RestoredCount += view.RestoredCount
+			b.Restart.FailedCount += view.FailedCount
 		}
 	}
 	if b.Restart.ViewCount = len(startTimes); len(startTimes) == 0 {

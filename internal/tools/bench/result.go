@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -29,18 +30,24 @@ type workerResult struct {
 	// RelayBytes is what the worker's views sent to others, from the event time to the end of
 	// the measured duration. ReplicaBytes, set by the first worker, is what all nodes sent to views.
 	RelayBytes, ReplicaBytes uint64
-	Writers                  []*writerResult
-	Views                    []*viewResult
+	// NodeStages, set by the first worker of a traced run, has the nodes' stages by shard.
+	NodeStages map[entry.ShardName]*nodeStages
+	Writers    []*writerResult
+	Views      []*viewResult
 }
 
 // writerResult covers a writer task. Its counts are in events.
 type writerResult struct {
 	ShardIndex int
+	IsUpload   bool
 	// AcknowledgedCount counts the receipts that arrived during the measured duration.
 	AcknowledgedCount uint64
 	// AckLatency covers the events that were scheduled during the measured duration.
 	AckLatency histogram
-	// ErrorCounts counts those of them that were refused or whose outcome is unknown.
+	// Times and LastReceiptAt cover those of them that were saved.
+	Times         writerTimes
+	LastReceiptAt time.Duration
+	// ErrorCounts counts those that were refused or whose outcome is unknown.
 	ErrorCounts map[entry.Code]uint64
 	// FailuresByStep counts the same events by their scheduled time, truncated to recoveryStep.
 	FailuresByStep map[time.Duration]uint64
@@ -79,7 +86,9 @@ type viewResult struct {
 	// These are how long each restarted view took to stop, to have loaded its rows, and to serve.
 	StopTimes, LoadTimes, StartTimes []time.Duration
 	RestoredCount                    int
-	Violations                       violations
+	// FailedCount views have no result.
+	FailedCount int
+	Violations  violations
 }
 
 type viewDigest struct {
@@ -135,7 +144,7 @@ func loadResult(path string) (*workerResult, error) {
 	return &result, nil
 }
 
-// loadResults returns the result of every worker of plan, from the files under directories.
+// loadResults returns the result of each worker of plan, or nil where no file under directories has it.
 func loadResults(plan *Plan, directories []string) ([]*workerResult, error) {
 	results := make([]*workerResult, len(plan.Workers))
 	for _, directory := range directories {
@@ -153,13 +162,11 @@ func loadResults(plan *Plan, directories []string) ([]*workerResult, error) {
 			return nil, err
 		}
 	}
+	first := slices.IndexFunc(results, func(result *workerResult) bool { return result != nil })
 	for index, result := range results {
-		if result == nil {
-			return nil, entry.Errorf(entry.CodeNotFound, "no result of worker %d on host %q is under %v; see that worker's output", index, plan.Workers[index].Host, directories)
-		}
-		if expected := results[0].StartTime; !result.StartTime.Equal(expected) {
+		if result != nil && !result.StartTime.Equal(results[first].StartTime) {
 			return nil, entry.Errorf(entry.CodeInvalidArgument, "host %q had the start time %s and host %q had %s; run again with the same one on all hosts",
-				plan.Workers[index].Host, result.StartTime, plan.Workers[0].Host, expected)
+				plan.Workers[index].Host, result.StartTime, plan.Workers[first].Host, results[first].StartTime)
 		}
 	}
 	return results, nil

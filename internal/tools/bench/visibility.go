@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -79,17 +80,27 @@ func newVisibility(results []*viewResult) (views visibility) {
 	return views
 }
 
-// addDeliveries counts the time until each view served the sample, and until the slowest did. It
-// leaves out the views that began to serve after the sample.
+// listLatencies yields the time until each view served the sample, except for those that began to serve after it.
+func (v visibility) listLatencies(sample sample) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		for _, view := range v {
+			if sample.Index < view.firstIndex {
+				continue
+			}
+			latency := infinite
+			if offset := sample.Index - view.firstIndex; offset < uint64(len(view.microseconds)) {
+				latency = time.Duration(view.microseconds[offset]-sample.ScheduledMicroseconds) * time.Microsecond
+			}
+			if !yield(latency) {
+				return
+			}
+		}
+	}
+}
+
+// addDeliveries counts the time until each view served the sample, and until the slowest did.
 func (h latencyHistograms) addDeliveries(views visibility, sample sample, weight uint64) (slowest time.Duration) {
-	for _, view := range views {
-		if sample.Index < view.firstIndex {
-			continue
-		}
-		latency := infinite
-		if offset := sample.Index - view.firstIndex; offset < uint64(len(view.microseconds)) {
-			latency = time.Duration(view.microseconds[offset]-sample.ScheduledMicroseconds) * time.Microsecond
-		}
+	for latency := range views.listLatencies(sample) {
 		h.delivery.addLatency(latency, weight)
 		slowest = max(slowest, latency)
 	}

@@ -28,7 +28,8 @@ const (
 
 // attempt is one entry that the load appended.
 type attempt struct {
-	scheduledAt, finishedAt time.Duration
+	// submittedAt is when the load generator called the Writer.
+	scheduledAt, submittedAt, finishedAt time.Duration
 	// fingerprint identifies the entry's events.
 	fingerprint uint64
 	// position and chainHash are the receipt, unless failure is set.
@@ -72,7 +73,7 @@ type writerRunner struct {
 
 func newWriterRunner(w *worker, task Task) *writerRunner {
 	result := &writerResult{
-		ShardIndex: task.ShardIndex, AckLatency: histogram{}, ErrorCounts: map[entry.Code]uint64{},
+		ShardIndex: task.ShardIndex, IsUpload: task.IsUpload, AckLatency: histogram{}, ErrorCounts: map[entry.Code]uint64{},
 		FailuresByStep: map[time.Duration]uint64{}, Reads: readResult{Latency: histogram{}},
 	}
 	return &writerRunner{
@@ -84,9 +85,13 @@ func newWriterRunner(w *worker, task Task) *writerRunner {
 // isFirst selects the one task of each shard that does the shard's other work.
 func (r *writerRunner) isFirst() bool { return r.task.First == 0 }
 
+func (r *writerRunner) readsOwnEvents(index int) bool {
+	return !r.task.IsUpload && r.plan.isReader(r.task.ShardIndex, r.task.First+index)
+}
+
 func (r *writerRunner) prepare(ctx context.Context) error {
 	err := r.grantKeys(ctx, RoleWriter, r.task, func(index int, grant *entry.Grant) {
-		if grant.Permissions = entry.PermissionAppend; r.plan.isReader(r.task.ShardIndex, r.task.First+index) {
+		if grant.Permissions = entry.PermissionAppend; r.readsOwnEvents(index) {
 			grant.Permissions |= entry.PermissionRead
 		}
 	})
@@ -98,7 +103,9 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 	}
 	// An open loop never waits for buffer space; the timeout bounds what is pending.
 	options := client.WriterOptions{Timeout: r.plan.Timeout, MaxPendingEntries: 1 << 30, MaxPendingBytes: 1 << 30}
-	if r.plan.Rate == 0 {
+	if r.task.IsUpload {
+		options = client.WriterOptions{Timeout: r.plan.Timeout}
+	} else if r.plan.Rate == 0 {
 		options.MaxPendingEntries = max(1, max(r.plan.Writers, saturationDepth/r.plan.EventsPerEntry)/max(r.plan.Connections, len(r.plan.Shards)))
 	}
 	for index := range r.task.Count {
@@ -107,7 +114,7 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 			return err
 		}
 		r.connections = append(r.connections, &connection{Writer: keyClient.NewWriter(r.shard.Name, options), client: keyClient})
-		if r.plan.isReader(r.task.ShardIndex, r.task.First+index) {
+		if r.readsOwnEvents(index) {
 			r.connections[index].reader = r.readers.addReader(r.task.First+index, keyClient)
 		}
 	}
@@ -137,15 +144,19 @@ func (r *writerRunner) close() {
 }
 
 func (r *writerRunner) run(ctx context.Context) error {
-	if err := r.clock.waitUntil(ctx, -r.plan.Warmup); err != nil {
+	startTime, endTime := -r.plan.Warmup, r.plan.Duration
+	if r.task.IsUpload {
+		startTime, endTime = r.plan.getUploadPeriod()
+	}
+	if err := r.clock.waitUntil(ctx, startTime); err != nil {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	// A view on another machine may start later, which must not delay the load.
 	group.Go(func() error { return r.readers.connectReaders(groupContext) })
-	if r.plan.Rate == 0 {
+	if r.plan.Rate == 0 || r.task.IsUpload {
 		for _, connection := range r.connections {
-			group.Go(func() error { return r.runClosedLoop(groupContext, connection) })
+			group.Go(func() error { return r.runClosedLoop(groupContext, connection, endTime) })
 		}
 	} else {
 		rate := float64(r.shard.Rate*r.task.Count) / float64(r.shard.Connections*r.plan.EventsPerEntry)
@@ -212,10 +223,10 @@ func (r *writerRunner) runOpenLoop(ctx context.Context, rate float64) error {
 	return nil
 }
 
-// runClosedLoop keeps a connection's buffer full.
-func (r *writerRunner) runClosedLoop(ctx context.Context, connection *connection) error {
+// runClosedLoop keeps a connection's buffer full until endTime.
+func (r *writerRunner) runClosedLoop(ctx context.Context, connection *connection, endTime time.Duration) error {
 	source := newEventSource(&r.plan.Workload, r.shard.Keys)
-	for now := r.clock.getElapsed(); now < r.plan.Duration; now = r.clock.getElapsed() {
+	for now := r.clock.getElapsed(); now < endTime; now = r.clock.getElapsed() {
 		if err := r.appendEntry(ctx, connection, source.generateEntry(), now); err != nil {
 			return err
 		}
@@ -225,10 +236,10 @@ func (r *writerRunner) runClosedLoop(ctx context.Context, connection *connection
 
 func (r *writerRunner) appendEntry(ctx context.Context, connection *connection, events []entry.Event, scheduledAt time.Duration) error {
 	fingerprint := r.computeFingerprint(events)
-	readKey := r.selectReadKey(connection, events, scheduledAt)
+	readKey, submittedAt := r.selectReadKey(connection, events, scheduledAt), r.clock.getElapsed()
 	return connection.AppendAsync(ctx, events, func(result client.Result) {
 		finished := attempt{
-			scheduledAt: scheduledAt, finishedAt: r.clock.getElapsed(), fingerprint: fingerprint,
+			scheduledAt: scheduledAt, submittedAt: submittedAt, finishedAt: r.clock.getElapsed(), fingerprint: fingerprint,
 			position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, failure: entry.GetCode(result.Err),
 		}
 		connection.recordAttempt(finished)
@@ -271,6 +282,8 @@ func (r *writerRunner) summarizeAttempts(attempts []attempt) {
 			r.result.AckLatency.addLatency(infinite, weight)
 		default:
 			r.result.AckLatency.addLatency(latency, weight)
+			r.result.Times.addTimes(writerTimes{1, (attempt.submittedAt - attempt.scheduledAt).Microseconds(), latency.Microseconds()})
+			r.result.LastReceiptAt = attempt.finishedAt
 			if interval := r.shard.SampleInterval; attempt.position%interval == 0 {
 				r.result.Samples = append(r.result.Samples, sample{attempt.position / interval, attempt.scheduledAt.Microseconds(), latency.Microseconds()})
 			}

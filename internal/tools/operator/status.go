@@ -363,6 +363,8 @@ type NodeStatus struct {
 	LeaderCount  int    `json:"leader_count"`
 	// SentBytes is what the node has sent to consumers since it started.
 	SentBytes uint64 `json:"sent_bytes"`
+	// Shards is the node's own report of its replicas.
+	Shards []*api.ShardStatus `json:"-"`
 }
 
 // ListNodeStatuses returns the status of every node of a country.
@@ -376,7 +378,7 @@ func ListNodeStatuses(ctx context.Context, logClient *client.Client, country str
 	for _, node := range cluster.registry.ListNodes() {
 		status := NodeStatus{Node: node, State: StateUnreachable, ReplicaCount: replicaCounts[node.Number]}
 		if report, isReachable := cluster.reports[node.Number]; isReachable {
-			status.State, status.SentBytes = "not_ready", report.SentBytes
+			status.State, status.SentBytes, status.Shards = "not_ready", report.SentBytes, report.Shards
 			if report.IsReady {
 				status.State = "ready"
 			}

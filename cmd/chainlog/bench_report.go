@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/bench"
+)
+
+func formatMilliseconds(milliseconds *float64) string {
+	if milliseconds == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", *milliseconds)
+}
+
+func formatLatencies(latencies bench.Latencies) string {
+	return fmt.Sprintf("ack p50 %s ms, p99 %s ms; visible p50 %s ms, p99 %s ms; delivery p99 %s ms",
+		formatMilliseconds(latencies.AckP50), formatMilliseconds(latencies.AckP99),
+		formatMilliseconds(latencies.VisibleP50), formatMilliseconds(latencies.VisibleP99), formatMilliseconds(latencies.DeliveryP99))
+}
+
+func formatSummary(summary bench.Summary) string {
+	return fmt.Sprintf("%.0f acknowledged/s; %s; longest receipt gap %.0f ms; %d errors",
+		summary.AcknowledgedPerSecond, formatLatencies(summary.Latencies), summary.MaxReceiptGap, summary.ErrorCount)
+}
+
+// printBenchReport prints the summary last, and fails if there was a violation.
+func (app *application) printBenchReport(report *bench.Report, hasTimeline bool) error {
+	if hasTimeline {
+		for _, shard := range report.Shards {
+			app.printResult(shard, "%s: %s", shard.Shard, formatSummary(shard.Summary))
+		}
+		for _, host := range report.ViewHosts {
+			app.printResult(host, "%s on %s: %s", host.Shard, host.Host, formatLatencies(host.Latencies))
+		}
+		for _, second := range report.Timeline {
+			app.printResult(second, "second %d of %s: %s", second.Second, cmp.Or(second.Shard, "all shards"), formatLatencies(second.Latencies))
+		}
+	}
+	for _, missing := range report.MissingWorkers {
+		app.printText("missing: worker %d on host %s; its %d %ss count as failed", missing.Index, missing.Host, missing.Count, missing.Role)
+	}
+	for _, trace := range report.Traces {
+		app.printText("mean latency of %s:", cmp.Or(trace.Shard, "the other shards"))
+		for _, stage := range trace.Stages {
+			app.printText("  %-13s %9.2f ms %4.0f%%", stage.Name, stage.Mean, 100*stage.Share)
+		}
+	}
+	if upload := report.Upload; upload != nil {
+		app.printText("upload: %.0f acknowledged/s, %d errors; meanwhile, the other writers had %s; normal %s ms after its last receipt",
+			upload.AcknowledgedPerSecond, upload.ErrorCount, formatLatencies(upload.Latencies), formatMilliseconds(upload.RecoveryTime))
+	}
+	if restart := report.Restart; restart != nil {
+		app.printText("restart: %d views (%d from snapshots or saved states) served after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
+			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
+		app.printText("restart: stopped after %.2f s, half after %.2f s; loaded after %.2f s, half after %.2f s",
+			restart.AllStoppedSeconds, restart.MedianStoppedSeconds, restart.AllLoadedSeconds, restart.MedianLoadedSeconds)
+	}
+	if erasure := report.Erasure; erasure != nil {
+		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))
+	}
+	if report.Fault.Time > 0 {
+		app.printText("recovery: latency was normal %s ms after the fault", formatMilliseconds(report.RecoveryTime))
+	}
+	if report.CheckedReadCount+report.ReadErrorCount > 0 {
+		app.printText("reads of own events: p99 %s ms; %d checked, %d errors", formatMilliseconds(report.ReadP99), report.CheckedReadCount, report.ReadErrorCount)
+	}
+	if report.SharedClient {
+		app.printText("shared client: the writers cost less than real ones")
+	}
+	if report.ServerCores != nil {
+		app.printText("cores: nodes %.2f, views %.2f, writers %.2f, stolen by the hypervisor %.2f",
+			*report.ServerCores, report.ViewCores, report.WriterCores, *report.StolenCores)
+	}
+	app.printText("checked: %d receipts against the log, %d view digests against each other", report.CheckedReceiptCount, report.ComparedDigestCount)
+	app.printResult(report, "%s; %d violations", formatSummary(report.Summary), report.ViolationCount)
+	if report.ViolationCount > 0 {
+		return markReported(app.reportViolations(report), exitIntegrity)
+	}
+	return nil
+}
+
+func (app *application) reportViolations(report *bench.Report) error {
+	for _, violation := range report.Violations {
+		app.printNotice("violation: %s", violation)
+	}
+	return entry.Errorf(entry.CodeChainMismatch, "the run had %d violations", report.ViolationCount)
+}
