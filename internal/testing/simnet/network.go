@@ -54,6 +54,7 @@ type Machine struct {
 // link is the path from one machine to another.
 type link struct {
 	bytesPerSecond float64
+	delay          time.Duration
 	busyUntil      time.Time
 	// partitionedUntil is when the link next delivers anything.
 	partitionedUntil time.Time
@@ -115,6 +116,20 @@ func (m *Machine) Stall(duration time.Duration) {
 	m.stalledUntil = getLatest(m.stalledUntil, time.Now().Add(duration))
 }
 
+// ThrottleCPU stalls the machine for stallTime of each period. It returns when ctx ends.
+func (m *Machine) ThrottleCPU(ctx context.Context, stallTime, period time.Duration) {
+	for m.Stall(stallTime); wait.Sleep(ctx, period); {
+		m.Stall(stallTime)
+	}
+}
+
+// SetRoundTrip sets the propagation delay between m and other.
+func (m *Machine) SetRoundTrip(other *Machine, roundTrip time.Duration) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.getLink(other).delay, other.getLink(m).delay = roundTrip/2, roundTrip/2
+}
+
 // Partition delays everything between m and other, in both directions, until duration has passed.
 func (m *Machine) Partition(other *Machine, duration time.Duration) {
 	m.network.mutex.Lock()
@@ -155,7 +170,7 @@ func (m *Machine) GetSentBytes() int {
 
 func (m *Machine) getLink(target *Machine) *link {
 	if m.links[target] == nil {
-		m.links[target] = &link{bytesPerSecond: linkBytesPerSecond}
+		m.links[target] = &link{bytesPerSecond: linkBytesPerSecond, delay: linkDelay}
 	}
 	return m.links[target]
 }
@@ -169,7 +184,7 @@ func (m *Machine) scheduleArrival(target *Machine, byteCount int) time.Time {
 	m.sentBytes += byteCount
 	m.busyUntil = start.Add(packetTime + getSendTime(machineBytesPerSecond))
 	path.busyUntil = getLatest(m.busyUntil, getLatest(start, path.busyUntil).Add(getSendTime(path.bytesPerSecond)))
-	return path.busyUntil.Add(linkDelay)
+	return path.busyUntil.Add(path.delay)
 }
 
 func getLatest(a, b time.Time) time.Time {

@@ -71,7 +71,8 @@ func (w *network) sendFrame(sender *process, to replica.NodeID, kind frameKind, 
 		c.schedule(c.drawDuration(0, drawElement(c, []time.Duration{10 * time.Millisecond, 3 * time.Second})), deliver)
 		return
 	}
-	l.lastArrivalAt = max(l.lastArrivalAt, c.now+delay)
+	sentAt := sender.node.egress.reserve(c.now, len(frame))
+	l.lastArrivalAt = max(l.lastArrivalAt, c.getNode(to).ingress.reserve(sentAt, len(frame))+delay)
 	c.schedule(l.lastArrivalAt-c.now, deliver)
 }
 

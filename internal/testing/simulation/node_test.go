@@ -44,6 +44,8 @@ type node struct {
 	logStalledUntil time.Duration
 	// isRegistryFrozen keeps the node from learning new replica sets.
 	isRegistryFrozen bool
+	// egress, ingress and diskWrites limit the node's frames and WAL records.
+	egress, ingress, diskWrites rateLimit
 }
 
 func excludeNodes(nodes, excluded []*node) []*node {

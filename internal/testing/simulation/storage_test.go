@@ -32,7 +32,7 @@ func (p *process) syncWAL() {
 		return
 	}
 	p.isSyncing = true
-	p.runAfterFsync(func() {
+	p.runAfterWrite(p.unsynced, func() {
 		if n.isLogStalled() {
 			p.runAfter(10*time.Millisecond, func() { p.isSyncing = false })
 			return
