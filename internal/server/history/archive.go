@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type ArchiveConfig struct {
 	ConfirmPosition func(context.Context) (uint64, error)
 	// CheckOwnership fails unless the replica may change the store. It may reuse a success that is younger than maxAge.
 	CheckOwnership func(ctx context.Context, maxAge time.Duration) error
+	// MayOffload reports whether the node can no longer be downgraded to a release without storage.ShardStore.Offload.
+	MayOffload func() bool
 	// SyncTombstones makes the applied tombstones durable in Store.
 	SyncTombstones func() error
 	// ReportError receives each failure, which may be local damage.
@@ -55,6 +58,8 @@ type Archive struct {
 	requests wait.Signal
 	// readProblem is set while the retry of a failed read of an object fails.
 	readProblem atomic.Pointer[api.Problem]
+	// offloadProblem is set while runOffload fails.
+	offloadProblem atomic.Pointer[api.Problem]
 
 	mutex   sync.Mutex
 	lastErr error
@@ -89,6 +94,7 @@ func (a *Archive) Run(ctx context.Context) {
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	monitor.Go(func() { a.monitorReads(ctx) })
+	monitor.Go(func() { a.runOffload(ctx) })
 	for delay := archiveInterval; ctx.Err() == nil; {
 		ownershipErr := a.checkOwnership(ctx, a.config.ListingInterval)
 		// Without the ownership, a step still finds the objects that the owner has replaced.
@@ -259,7 +265,7 @@ func (a *Archive) findObstacle() *api.Problem {
 			Remedy:  "check that object_store is the right one and is mounted; otherwise restore one node from a backup, from which they are uploaded again",
 		}
 	case err != nil:
-		return &api.Problem{Code: "archive_failed", Message: err.Error(), Remedy: "repair the object store before this node's disk fills; the replica retries by itself"}
+		return newArchiveFailure(err)
 	case isStalled && status.PendingCount > 0:
 		return &api.Problem{
 			Code:    "archive_stalled",
@@ -277,7 +283,7 @@ func (a *Archive) ListProblems() (problems []*api.Problem) {
 	if errors.Is(ownershipErr, objectstore.ErrNotOwner) {
 		return append(problems, &api.Problem{Code: "store_not_owned", Message: ownershipErr.Error(), Remedy: a.getHandoverRemedy()})
 	}
-	if problem := a.findObstacle(); problem != nil {
+	if problem := cmp.Or(a.findObstacle(), a.offloadProblem.Load()); problem != nil {
 		problems = append(problems, problem)
 	}
 	// To any but the owner, an unknown object may be live data.

@@ -33,6 +33,7 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 		CheckOwnership: func(ctx context.Context, maxAge time.Duration) error {
 			return n.checkStoreOwnership(ctx, hosted, maxAge)
 		},
+		MayOffload:      func() bool { return n.registry.GetVersion().State.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
 		SyncTombstones:  hosted.SyncTombstones,
 		ListMembers:     func() ([]history.RemotePeer, int, bool) { return n.listMembers(hosted) },
 		IsLeader:        func() bool { return hosted.Runner.GetStatus().Leader == n.config.Name },

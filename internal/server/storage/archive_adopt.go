@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/statepack"
 )
 
 // ArchivedCopy is a batch.Copy from which Backfill need not fetch the evicted records.
@@ -261,9 +262,14 @@ func (b *backfill) skipPrefixTo(end uint64, chainHash entry.Hash, adoptedPositio
 	return l.removeEvictedFiles()
 }
 
-// fetchCheckpointStates stores the states of the evicted checkpoints. It replays records only for those that no peer sends.
+// fetchCheckpointStates stores the states of the evicted checkpoints that the object store lacks.
+// It replays records only for those that no peer sends.
 func (b *backfill) fetchCheckpointStates(ctx context.Context) error {
-	return b.shard.visitMissingStates(b.prefix, allPositions, func(position uint64, stateHash entry.Hash) error {
+	var storedPacks []statepack.StoredPack
+	if b.prefix.evictedPosition.Load() > 0 {
+		storedPacks, _ = b.shard.checkpoints.packs.ListStoredPacks(ctx) // Without a listing, each state is looked up.
+	}
+	return b.shard.visitMissingStates(b.prefix, allPositions, storedPacks, func(position uint64, stateHash entry.Hash) error {
 		failures := fmt.Errorf("no peer has sent the state of the checkpoint at position %d", position)
 		for _, peer := range b.listArchivedCopies() {
 			state, err := peer.FetchCheckpoint(ctx, position, position)
@@ -281,12 +287,16 @@ func (b *backfill) fetchCheckpointStates(ctx context.Context) error {
 }
 
 // visitMissingStates calls visit for each evicted checkpoint in positions whose state is missing or damaged.
-func (s *ShardStore) visitMissingStates(l *recordLog, positions Range, visit func(position uint64, stateHash entry.Hash) error) error {
+// It does not examine those in skippedPacks.
+func (s *ShardStore) visitMissingStates(l *recordLog, positions Range, skippedPacks []statepack.StoredPack, visit func(position uint64, stateHash entry.Hash) error) error {
 	found, err := l.findPositions(index.TableKind, makeKindTerm(entry.KindCheckpoint), max(positions.From, l.base+1), min(positions.To, l.evictedPosition.Load()), math.MaxInt)
 	if err != nil {
 		return err
 	}
 	for _, position := range found {
+		if slices.ContainsFunc(skippedPacks, func(skipped statepack.StoredPack) bool { return skipped.Covers(position) }) {
+			continue
+		}
 		record, err := l.getRecord(position)
 		if err != nil {
 			return err
@@ -295,7 +305,9 @@ func (s *ShardStore) visitMissingStates(l *recordLog, positions Range, visit fun
 		if err != nil {
 			return err
 		}
-		if state, err := s.checkpoints.read(position); err == nil && entry.ComputeStateHash(state) == decoded.Checkpoint.StateHash {
+		if state, err := s.checkpoints.readState(l, position); errors.Is(err, ErrObjectStore) {
+			return err
+		} else if err == nil && entry.ComputeStateHash(state) == decoded.Checkpoint.StateHash {
 			continue
 		}
 		if err := visit(position, decoded.Checkpoint.StateHash); err != nil {

@@ -77,9 +77,12 @@ func (s *Store) listOpenShards() (shards []*ShardStore) {
 // prepareEviction returns the segments that may be evicted once their objects are checked again.
 func (a *Archiver) prepareEviction(ctx context.Context) ([]uint64, error) {
 	l, firstPositions := a.log, a.selectEvictable()
+	if len(firstPositions) == 0 {
+		return nil, nil
+	}
 	// A start reads the uncompacted tombstones, and must not depend on the store.
-	if len(firstPositions) > 0 && l.getCompactedPosition() < l.getSegment(slices.Max(firstPositions)).last {
-		if _, err := a.shard.Compact(ctx); err != nil {
+	if last := l.getSegment(slices.Max(firstPositions)).last; l.getCompactedPosition() < last {
+		if _, err := a.shard.compactThrough(ctx, last); err != nil {
 			return nil, err
 		}
 	}

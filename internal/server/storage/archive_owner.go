@@ -4,9 +4,11 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
@@ -26,7 +28,7 @@ type Claimant struct {
 
 // FindObjectShard returns the shard of state to which an object's name, or the prefix of a segment, belongs.
 func FindObjectShard(state *registry.State, objectName string) (entry.ShardName, bool) {
-	name, prefix := parseObjectPrefix(objectName)
+	name, prefix := parseObjectPrefix(strings.TrimPrefix(objectName, derived.Prefix))
 	definition, isListed := state.GetShard(name)
 	return name, isListed && prefix == formatObjectPrefix(getShardDirectory(name), definition.ID)
 }

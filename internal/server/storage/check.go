@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
 )
 
 // Report is the result of Check for one shard.
@@ -150,7 +151,7 @@ func (r *Report) checkLog(log logFiles, state *logState, hasForeignStubs bool, o
 	}
 	checker := scrubber{
 		logFiles: &log, readLock: new(sync.Mutex), onBatch: onBatch, damage: r.Damage,
-		checkpoints:     &checkpointStore{files: log.files, directory: getShardDirectory(r.Shard) + "/" + checkpointsDirectory},
+		checkpoints:     newCheckpointStore(log.files, getShardDirectory(r.Shard), derived.Store{}),
 		hasForeignStubs: func() bool { return hasForeignStubs },
 		onUncheckedStub: func(stub Stub) {
 			if stub.ErasedBy > r.Position {

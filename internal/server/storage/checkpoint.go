@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/statepack"
 )
 
 const (
@@ -14,15 +17,22 @@ const (
 	maxPendingStateBytes = 32 << 20
 )
 
-// checkpointStore keeps one file per verifier state, and in memory those not yet written.
+// checkpointStore keeps a file for each recent verifier state, the older ones in packs, and in memory those not yet written.
 type checkpointStore struct {
 	files     FileStore
 	directory string
+	packs     *statepack.Library
 
-	writeMutex sync.Mutex // keeps two writers of one state from sharing its temporary file
+	writeMutex sync.Mutex // keeps two writers of one state from sharing its temporary file; taken before the locks of packs
 
 	mutex   sync.Mutex
 	pending map[uint64][]byte
+}
+
+func newCheckpointStore(files FileStore, shardDirectory string, objects derived.Store) *checkpointStore {
+	c := &checkpointStore{files: files, directory: shardDirectory + "/" + checkpointsDirectory}
+	c.packs = statepack.NewLibrary(c, objects)
+	return c
 }
 
 func (c *checkpointStore) getName(position uint64) string {

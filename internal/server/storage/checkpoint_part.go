@@ -17,7 +17,10 @@ func (s *ShardStore) ReadCheckpointPart(position, offset, maxBytes uint64) (part
 		if last := log.getPosition(); position > last {
 			return nil, fmt.Errorf("checkpoint %d is above the last position %d: %w", position, last, ErrNotStored)
 		}
-		part, stateBytes, err = s.checkpoints.readPart(position, offset, maxBytes)
+		if part, stateBytes, err = s.checkpoints.readPart(position, offset, maxBytes); errors.Is(err, ErrNotStored) {
+			part, err = s.checkpoints.fetchState(log, position)
+			part, stateBytes = clonePart(part, offset, maxBytes), uint64(len(part))
+		}
 		return part, err
 	})
 	return part, stateBytes, err
@@ -28,16 +31,27 @@ func (c *checkpointStore) readPart(position, offset, maxBytes uint64) (part []by
 	state, isPending := c.pending[position]
 	c.mutex.Unlock()
 	if isPending {
-		part = state[min(offset, uint64(len(state))):]
-		return slices.Clone(part[:min(maxBytes, uint64(len(part)))]), uint64(len(state)), nil
+		return clonePart(state, offset, maxBytes), uint64(len(state)), nil
 	}
 	part, stateBytes, err = readEnvelopePart(c.files, c.getName(position), magicCheckpoint, offset, maxBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("the state of a checkpoint at position %d: %w", position, ErrNotStored)
+		if state, err = c.packs.ReadLocalState(position); state == nil && err == nil {
+			err = newMissingStateError(position)
+		}
+		part, stateBytes = clonePart(state, offset, maxBytes), uint64(len(state))
 	} else if isDataLoss(err) {
 		err = &CorruptionError{File: c.getName(position), Reason: err.Error()}
 	}
 	return part, stateBytes, wrapReadError(err, c.getName(position), 0)
+}
+
+func clonePart(state []byte, offset, maxBytes uint64) []byte {
+	part := state[min(offset, uint64(len(state))):]
+	return slices.Clone(part[:min(maxBytes, uint64(len(part)))])
+}
+
+func newMissingStateError(position uint64) error {
+	return fmt.Errorf("the state of a checkpoint at position %d: %w", position, ErrNotStored)
 }
 
 // readEnvelopePart is readEnvelope for a range of the payload, in memory proportional to that range.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
@@ -36,7 +37,7 @@ const (
 )
 
 // ErrObjectStore means that the object store did not return what it should hold. Nothing local is damaged.
-var ErrObjectStore = errors.New("object store")
+var ErrObjectStore = derived.ErrStore
 
 func newObjectError(name sealed.Name, cause error) error {
 	return fmt.Errorf("%w: object %s: %w", ErrObjectStore, name, cause)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -22,7 +23,9 @@ func (s *ShardStore) restoreCheckpoint(log *recordLog, maxPosition uint64) (*ver
 		if err != nil {
 			return nil, err
 		}
-		if state, err := s.checkpoints.read(position); err == nil {
+		if state, err := s.checkpoints.readState(log, position); errors.Is(err, ErrObjectStore) {
+			return nil, err
+		} else if err == nil {
 			if restored, err := verifier.RestoreAtCheckpoint(s.id, state, record); err == nil {
 				return restored, nil
 			}

@@ -240,7 +240,7 @@ func (s *ShardStore) scrubLog(ctx context.Context, log, later *recordLog, positi
 		return Damage{}, err
 	}
 	checker := scrubber{
-		logFiles: &log.logFiles, readLock: log.fileMutex.RLocker(), checkpoints: &s.checkpoints,
+		logFiles: &log.logFiles, readLock: log.fileMutex.RLocker(), checkpoints: s.checkpoints,
 		onBatch:         func(read *readBatch) error { return log.throttle(ctx, len(read.slots)) },
 		readTombstone:   func(position uint64) (*entry.Tombstone, error) { return readCitedTombstone(log, later, position) },
 		hasForeignStubs: func() bool { return s.state.Load().HasForeignStubs },
@@ -262,7 +262,7 @@ func (s *ShardStore) Scrub(ctx context.Context, positions Range) (Damage, error)
 		err = log.scrubObjects(ctx, positions)
 	}
 	if err == nil {
-		err = s.visitMissingStates(log, positions, func(position uint64, _ entry.Hash) error {
+		err = s.visitMissingStates(log, positions, nil, func(position uint64, _ entry.Hash) error {
 			damage.Checkpoints = append(damage.Checkpoints, position)
 			return nil
 		})
@@ -271,6 +271,10 @@ func (s *ShardStore) Scrub(ctx context.Context, positions Range) (Damage, error)
 		}
 	}
 	if err != nil || positions.From > log.base+1 {
+		return damage, err
+	}
+	// A registry is never compacted.
+	if err := s.checkpoints.packStates(ctx, log, s.GetSyncedPosition()); err != nil {
 		return damage, err
 	}
 	if err := log.index.Scrub(ctx, log.throttle); err != nil && !errors.Is(err, index.ErrIncomplete) {

@@ -77,7 +77,7 @@ type ShardStore struct {
 	name        entry.ShardName
 	id          entry.Hash
 	directory   string
-	checkpoints checkpointStore
+	checkpoints *checkpointStore
 	archiver    atomic.Pointer[Archiver]
 
 	backfillMutex sync.Mutex
@@ -95,7 +95,7 @@ func newShard(store *Store, name entry.ShardName, shardID entry.Hash) *ShardStor
 	directory := getShardDirectory(name)
 	return &ShardStore{
 		store: store, name: name, id: shardID, directory: directory,
-		checkpoints: checkpointStore{files: store.files, directory: directory + "/" + checkpointsDirectory},
+		checkpoints: newCheckpointStore(store.files, directory, store.getDerivedStore(directory, shardID)),
 	}
 }
 
@@ -329,19 +329,28 @@ func (l *recordLog) hasLocalRecords() bool { return l.getPosition() > l.evictedP
 // Compact replaces every body that a tombstone at or below GetSyncedPosition
 // covers by a stub, in all files. It is throttled, runs beside readers and Append,
 // and can be interrupted at any point. After damage, Repair and call it again.
-func (s *ShardStore) Compact(ctx context.Context) (stats CompactionStats, err error) {
+// It also packs the states of old checkpoints.
+func (s *ShardStore) Compact(ctx context.Context) (CompactionStats, error) {
+	stats, err := s.compactThrough(ctx, anyTombstone)
+	log, _ := s.getLogs()
+	return stats, cmp.Or(err, s.checkpoints.packStates(ctx, log, s.GetSyncedPosition()))
+}
+
+// compactThrough is Compact for the tombstones at or below maxPosition.
+func (s *ShardStore) compactThrough(ctx context.Context, maxPosition uint64) (stats CompactionStats, err error) {
 	s.syncMutex.Lock()
 	log, prefix, state := s.log, s.prefix, s.state.Load()
 	s.syncMutex.Unlock()
+	position := min(state.Log.Position, maxPosition)
 	if prefix == nil {
-		return stats, s.compactLog(ctx, log, state.Log.Position, &stats)
+		return stats, s.compactLog(ctx, log, position, &stats)
 	}
 	err = s.compactLog(ctx, prefix, state.Prefix.Position, &stats)
 	// A prefix that is only objects gets the tombstones of log with its records, and may take hours to index.
 	if prefix.hasLocalRecords() {
-		err = errors.Join(err, prefix.eraseBodies(ctx, &log.erasures, state.Log.Position, &stats))
+		err = errors.Join(err, prefix.eraseBodies(ctx, &log.erasures, position, &stats))
 	}
-	return stats, errors.Join(err, s.compactLog(ctx, log, state.Log.Position, &stats))
+	return stats, errors.Join(err, s.compactLog(ctx, log, position, &stats))
 }
 
 // compactLog applies log's own tombstones up to its durable position and forgets them.

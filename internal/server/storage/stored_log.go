@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
-	"strconv"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -167,16 +165,4 @@ func (l *StoredLog) ListGenesisTimestamps() (timestamps []int64, _ error) {
 		timestamps = append(timestamps, int64(binary.BigEndian.Uint64(data[offset:])))
 	}
 	return timestamps, err
-}
-
-// ListCheckpointStates returns the ascending positions that have a file for GetCheckpoint. It uses no index.
-func (s *ShardStore) ListCheckpointStates() (positions []uint64, _ error) {
-	names, err := s.store.files.List(s.checkpoints.directory)
-	for _, name := range names {
-		if position, err := strconv.ParseUint(name, 10, 64); err == nil {
-			positions = append(positions, position)
-		}
-	}
-	slices.Sort(positions)
-	return positions, err
 }

@@ -104,7 +104,7 @@ func (s *ShardStore) IndexAdoptedObjects(ctx context.Context) error {
 	if err := errors.Join(log.removeEvictedFiles(), log.pinEvictedRecords(ctx, 1)); err != nil {
 		return err
 	}
-	return s.visitMissingStates(log, allPositions, func(position uint64, _ entry.Hash) error {
+	return s.visitMissingStates(log, allPositions, nil, func(position uint64, _ entry.Hash) error {
 		// Applying the checkpoint again stores its state.
 		_, err := s.replayLog(ctx, log, position-1, position)
 		return err

@@ -1,0 +1,124 @@
+// Package derived keeps data that a replica can recompute from the log in the object store. An object's
+// name includes the hash of its content, so replicas share it without coordination, and no upload can
+// replace one by another. The objects hold no erasable content, and are never deleted.
+package derived
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+)
+
+const (
+	// Prefix precedes the prefix of a shard's segments in the names of its derived objects.
+	Prefix = "derived/"
+	// maxRequestBytes is the most that one request transfers within the Bucket's timeout.
+	maxRequestBytes = 4 << 20
+)
+
+var (
+	// ErrStore is wrapped by every error of a Store.
+	ErrStore = errors.New("object store")
+	// ErrDamaged means that the country's store has answered, and the object is missing or wrong.
+	ErrDamaged = errors.New("the object is missing or wrong")
+
+	errNotConfigured = errors.New("object_store is not configured")
+)
+
+// Store is the derived objects of one shard. It is safe for concurrent use.
+type Store struct {
+	bucket          objectstore.Bucket
+	country, prefix string
+}
+
+// NewStore returns the Store of the shard whose segments have shardPrefix. bucket may be nil.
+func NewStore(bucket objectstore.Bucket, country, shardPrefix string) Store {
+	return Store{bucket, country, Prefix + shardPrefix}
+}
+
+// IsConfigured reports whether the node has an object store.
+func (s Store) IsConfigured() bool { return s.bucket != nil }
+
+// WrapError returns nil if cause is nil, and otherwise an error about the named object that wraps ErrStore.
+func (s Store) WrapError(name string, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: object %s%s: %w", ErrStore, s.prefix, name, cause)
+}
+
+// ReadRange returns length bytes, which the caller must check against a hash that it trusts.
+func (s Store) ReadRange(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
+	if !s.IsConfigured() {
+		return nil, s.WrapError(name, errNotConfigured)
+	}
+	for end := offset + length; offset < end; offset += maxRequestBytes {
+		part, err := s.bucket.ReadRange(ctx, s.prefix+name, offset, min(maxRequestBytes, end-offset))
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+			// An empty mount point lacks every object.
+			if err = objectstore.CheckCountry(ctx, s.bucket, s.country); err == nil {
+				err = ErrDamaged
+			}
+		}
+		if err != nil {
+			return nil, s.WrapError(name, err)
+		}
+		data = append(data, part...)
+	}
+	return data, nil
+}
+
+// ListObjects returns the objects in directory, which ends with a slash. Their names include it.
+func (s Store) ListObjects(ctx context.Context, directory string) ([]objectstore.Object, error) {
+	if !s.IsConfigured() {
+		return nil, s.WrapError(directory, errNotConfigured)
+	}
+	objects, err := s.bucket.List(ctx, s.prefix+directory)
+	for i := range objects {
+		objects[i].Name = strings.TrimPrefix(objects[i].Name, s.prefix)
+	}
+	return objects, s.WrapError(directory, err)
+}
+
+// EnsureObject returns once it has read content from the named object. It uploads it only if necessary.
+func (s Store) EnsureObject(ctx context.Context, name string, content []byte) error {
+	err := s.compareObject(ctx, name, content)
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if err := s.uploadObject(ctx, s.prefix+name, content); err != nil {
+		return s.WrapError(name, err)
+	}
+	return s.compareObject(ctx, name, content)
+}
+
+func (s Store) compareObject(ctx context.Context, name string, expected []byte) error {
+	actual, err := s.ReadRange(ctx, name, 0, int64(len(expected)))
+	if err == nil && !bytes.Equal(actual, expected) {
+		return s.WrapError(name, ErrDamaged)
+	}
+	return err
+}
+
+func (s Store) uploadObject(ctx context.Context, fullName string, content []byte) error {
+	if len(content) <= maxRequestBytes {
+		return s.bucket.PutMarker(ctx, fullName, content)
+	}
+	err := s.bucket.Put(ctx, fullName, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+	switch {
+	case errors.Is(err, objectstore.ErrUploadAborted):
+		return nil // Another replica has completed the object.
+	case err != nil:
+		return err
+	}
+	return s.bucket.AbortUploads(ctx, fullName)
+}
