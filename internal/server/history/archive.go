@@ -74,7 +74,7 @@ func NewArchive(config ArchiveConfig) *Archive {
 	a := &Archive{config: config, requests: wait.NewSignal(), advancedAt: time.Now()}
 	a.archiver = config.Store.NewArchiver(storage.ArchiveConfig{
 		IsUploader: a.isUploader, HasCaughtUp: a.hasCaughtUp, IsConfirmed: a.isConfirmed, ReportLoss: a.reportLoss, ListingInterval: config.ListingInterval,
-		Concurrency: archiveConcurrency, SyncTombstones: config.SyncTombstones, ListCopies: a.listCopies,
+		Concurrency: archiveConcurrency, IsLeader: config.IsLeader, SyncTombstones: config.SyncTombstones, ListCopies: a.listCopies,
 		GetMajority: func() int {
 			_, memberCount, _ := config.ListMembers()
 			return memberCount/2 + 1
@@ -230,7 +230,9 @@ func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 	}
 	// The last listing may precede a late upload or a recovery.
 	a.archiver.RequestListing()
+	a.archiver.ExpediteErasure(position)
 	for a.RequestStep(); !a.archiver.HasErasedThrough(position); {
+		a.archiver.ExpediteErasure(position) // A backfill may have replaced the log.
 		if problem := a.findObstacle(); problem != nil {
 			return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %s", problem.Message)
 		}

@@ -232,7 +232,7 @@ func (n *Node) openFiles(ctx context.Context) error {
 	// The storage comes first, because it locks the data directory.
 	n.env.Store, err = storage.Open(filepath.Join(n.config.DataDirectory, storageDirectory), storage.Options{
 		Logger: n.logger, MaintenanceBytesPerSecond: int(n.config.BackgroundBytesPerSecond),
-		Objects: objects, LocalHistoryBytes: n.config.LocalHistoryBytes,
+		Objects: objects, LocalHistoryBytes: n.config.LocalHistoryBytes, ErasureDeadline: time.Duration(n.config.ErasureDeadline),
 		ReserveBytes: cmp.Or(n.config.ReserveBytes, wal.DefaultReserveBytes),
 		GetFreeBytes: func() (int64, error) { return fileutil.GetFreeBytes(n.config.DataDirectory) },
 	})

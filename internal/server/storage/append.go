@@ -103,6 +103,7 @@ func (l *recordLog) bufferRecord(record *Record) {
 		l.signers = signerList{}
 	}
 	if record.Rejected == nil && record.Entry.Kind == entry.KindTombstone {
+		l.objects.rewrites.AddTombstone(record.Position, time.UnixMicro(record.Timestamp))
 		l.erasures.add(record.Position, record.Entry.Tombstone)
 	}
 }

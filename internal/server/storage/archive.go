@@ -27,6 +27,8 @@ const stepSegmentCount = 16
 type ArchiveConfig struct {
 	// IsUploader reports whether this replica should upload new segments. Safety does not depend on it.
 	IsUploader func(context.Context) bool
+	// IsLeader, if set, reports whether this replica is the first to start a deferred rewrite. It must not block.
+	IsLeader func() bool
 	// HasCaughtUp reports whether this replica has applied every entry that was committed before the call.
 	HasCaughtUp func(context.Context) bool
 	// SyncTombstones makes ShardStore.GetSyncedPosition cover the applied tombstones.
@@ -47,7 +49,7 @@ type ArchiveConfig struct {
 
 // ArchiveStatus describes what an Archiver has left to do.
 type ArchiveStatus struct {
-	// PendingCount counts the sealed segments that lack one confirmed object with every compacted tombstone applied.
+	// PendingCount counts the sealed segments that lack one confirmed object with every due tombstone applied.
 	PendingCount int
 	// HasListed is false until the store was listed after the start and the last RequestListing. Meanwhile PendingCount is too low.
 	HasListed bool
@@ -104,6 +106,12 @@ func (s *ShardStore) NewArchiver(config ArchiveConfig) *Archiver {
 // RequestListing makes the next step list the whole store. It is safe for concurrent use with RunStep.
 func (a *Archiver) RequestListing() { a.listingRequestCount.Add(1) }
 
+// ExpediteErasure ends the deferral of the rewrites for the tombstones up to position. It is safe for concurrent use with RunStep.
+func (a *Archiver) ExpediteErasure(position uint64) {
+	log, _ := a.shard.getLogs()
+	log.objects.rewrites.Expedite(position)
+}
+
 func (a *Archiver) hasListed() bool {
 	return !a.listedAt.IsZero() && a.listedRequestCount == a.listingRequestCount.Load()
 }
@@ -135,6 +143,12 @@ func (a *Archiver) HasErasedThrough(position uint64) bool {
 	if !a.GetStatus().HasListed || log.base > 0 {
 		return false
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// A listing that answers a request may have read the sealed position before that request.
+	if a.sealedPosition>>log.segmentHeight < position>>log.segmentHeight {
+		return false
+	}
 	log.objects.mutex.Lock()
 	defer log.objects.mutex.Unlock()
 	for first := range log.objects.pending {
@@ -142,7 +156,7 @@ func (a *Archiver) HasErasedThrough(position uint64) bool {
 			return false
 		}
 	}
-	return true
+	return !log.objects.rewrites.HasDeferredThrough(position)
 }
 
 // RunStep does a bounded amount of work, and reports whether the next call is likely to do more.
@@ -169,6 +183,7 @@ func (a *Archiver) RunStep(ctx context.Context) (hasProgressed bool, err error) 
 	if err := a.findPendingSegments(ctx); err != nil {
 		return false, err
 	}
+	log.objects.addDueRewrites(a.config.IsLeader == nil || a.config.IsLeader())
 	evictable, compactionErr := a.prepareEviction(ctx)
 	pending := slices.DeleteFunc(a.selectPending(), func(first uint64) bool { return slices.Contains(evictable, first) })
 	isSettled, err := a.settleSegments(ctx, slices.Concat(pending, evictable), len(pending))
@@ -328,7 +343,7 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 		if err != nil {
 			return err
 		}
-		if known := objectsBySegment[first]; !l.objects.isCurrent(stored) || len(known) != 1 || !stored.isListedAs(known[0]) {
+		if known := objectsBySegment[first]; !l.objects.isAcceptable(stored) || len(known) != 1 || !stored.isListedAs(known[0]) {
 			l.objects.addPending(first)
 		}
 	}
@@ -389,7 +404,7 @@ func (a *Archiver) recordLoss(ctx context.Context, source segment, cause error) 
 	}
 }
 
-// settleSegment reports whether the store has exactly one object of source, which is current and confirmed.
+// settleSegment reports whether the store has exactly one object of source, which is acceptable and confirmed.
 func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting bool) (bool, error) {
 	l := a.log
 	l.objects.addPending(source.first)
@@ -427,7 +442,7 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 	}
 	l.objects.mutex.Lock()
 	defer l.objects.mutex.Unlock()
-	if l.objects.pending[source.first] == request && l.objects.isCurrent(l.objects.references[source.first]) {
+	if l.objects.pending[source.first] == request && l.objects.isAcceptable(l.objects.references[source.first]) {
 		delete(l.objects.pending, source.first)
 	}
 	return true, nil

@@ -253,6 +253,7 @@ func (b *backfill) skipPrefixTo(end uint64, chainHash entry.Hash, adoptedPositio
 		return err
 	}
 	l.objects.adoptedPosition.Store(adoptedPosition)
+	l.objects.rewrites.Expedite(end)
 	if err := l.evictThrough(end); err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (l *recordLog) retainOnly(ctx context.Context, latest Object, listing objec
 		_, err = l.setReference(Reference{Object: latest, IsVerified: true, SupersededGeneration: latest.Generation})
 		return false, err
 	case isObjectDamage(err):
-		return false, l.invalidateObject(l.getSegment(latest.First), 0)
+		return false, l.invalidateObject(l.getSegment(latest.First))
 	case err != nil:
 		return false, err
 	}

@@ -202,10 +202,16 @@ type archiveFixture struct {
 	replicas []*archivedReplica
 	// segmentHeight replaces testSegmentHeight for the replicas that are opened next.
 	segmentHeight uint8
+	// adjustOptions, if set, changes the options of the replicas that are opened next.
+	adjustOptions func(*Options)
 }
 
 func newArchiveFixture(t *testing.T, h *history, replicaCount int, position uint64) *archiveFixture {
-	f := &archiveFixture{history: h, t: t, bucket: newMarkedBucket()}
+	return newAdjustedArchiveFixture(t, h, replicaCount, position, nil)
+}
+
+func newAdjustedArchiveFixture(t *testing.T, h *history, replicaCount int, position uint64, adjustOptions func(*Options)) *archiveFixture {
+	f := &archiveFixture{history: h, t: t, bucket: newMarkedBucket(), adjustOptions: adjustOptions}
 	for range replicaCount {
 		f.replicas = append(f.replicas, f.openReplica(vfs.NewCrashableMem(), f.bucket))
 	}
@@ -216,6 +222,9 @@ func newArchiveFixture(t *testing.T, h *history, replicaCount int, position uint
 func (f *archiveFixture) openReplica(fileSystem vfs.FS, bucket *memoryBucket) *archivedReplica {
 	options := newTestOptions(fileSystem)
 	options.Objects, options.LocalHistoryBytes, options.SegmentHeight = bucket, 1, cmp.Or(f.segmentHeight, testSegmentHeight)
+	if f.adjustOptions != nil {
+		f.adjustOptions(&options)
+	}
 	replica := &archivedReplica{ShardStore: f.openShard(f.t, openTestStore(f.t, options)), fileSystem: fileSystem}
 	f.attachArchiver(replica)
 	return replica
@@ -224,6 +233,7 @@ func (f *archiveFixture) openReplica(fileSystem vfs.FS, bucket *memoryBucket) *a
 func (f *archiveFixture) attachArchiver(replica *archivedReplica) {
 	replica.archiver = replica.NewArchiver(ArchiveConfig{
 		IsUploader: func(context.Context) bool { return replica == f.replicas[0] },
+		IsLeader:   func() bool { return replica == f.replicas[0] },
 		HasCaughtUp: func(context.Context) bool {
 			return !slices.ContainsFunc(f.replicas, func(other *archivedReplica) bool { return other.GetPosition() > replica.GetPosition() })
 		},

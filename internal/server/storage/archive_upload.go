@@ -54,7 +54,7 @@ func (l *recordLog) newChainHashCheck(source segment) (func(entry.Hash) bool, er
 	}, err
 }
 
-// provideObject makes the reference of source name a current object that no other of objects follows.
+// provideObject makes the reference of source name an acceptable object that no other of objects follows.
 // It uploads one if necessary, and returns nil or errReplicaIsBehind if it must wait.
 func (a *Archiver) provideObject(ctx context.Context, source segment, objects []Object) (*Object, error) {
 	l := a.log
@@ -64,7 +64,7 @@ func (a *Archiver) provideObject(ctx context.Context, source segment, objects []
 	switch {
 	case err != nil:
 		return nil, err
-	case l.objects.isCurrent(valid) && valid.Name == objects[0].Name:
+	case l.objects.isAcceptable(valid) && valid.Name == objects[0].Name:
 		return &valid.Object, nil
 	case isEvicted && stored == nil:
 		return nil, errors.Join(errObjectIsLost, damage)
@@ -105,7 +105,7 @@ func (a *Archiver) provideObject(ctx context.Context, source segment, objects []
 		return nil, err
 	}
 	verified, err := a.verifyObject(ctx, uploaded)
-	if err != nil || !l.objects.isCurrent(verified) {
+	if err != nil || !l.objects.isAcceptable(verified) {
 		return nil, err
 	}
 	return &verified.Object, nil
@@ -219,7 +219,7 @@ func (a *Archiver) selectValidObject(ctx context.Context, source segment, object
 		return nil, nil, err
 	}
 	for _, object := range objects {
-		if l.objects.isCurrent(stored) && stored.isListedAs(object) {
+		if l.objects.isAcceptable(stored) && stored.isListedAs(object) {
 			return stored, nil, nil
 		}
 		verified, err := a.verifyObject(ctx, object)

@@ -79,7 +79,7 @@ func (l *recordLog) hasCoveredBody(erasures *erasureSet) (hasBody bool, _ error)
 	c := compaction{log: l, erasures: erasures, maxTombstone: erasures.getLastPosition()}
 	candidates, err := c.findCandidates(erasures.tombstones, c.maxTombstone)
 	for number := range candidates {
-		positions := l.listCandidatePositions(number, candidates[number])
+		positions := l.listCandidatePositions(number, candidates[number].offsets)
 		for len(positions) > 0 && !l.isEvicted(positions[0]) && !hasBody && err == nil {
 			last := findSpanEnd(positions)
 			err = l.scanBatchesAsOf(0, positions[0], last, func(batch *readBatch) (err error) {

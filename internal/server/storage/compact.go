@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -69,7 +70,7 @@ func (l *recordLog) eraseBodies(ctx context.Context, erasures *erasureSet, maxTo
 	}
 	var firstDamage error
 	for _, number := range slices.Sorted(maps.Keys(candidates)) {
-		if err := c.compactSegment(ctx, l.listCandidatePositions(number, candidates[number])); err != nil && !isDamage(err) {
+		if err := c.compactSegment(ctx, l.listCandidatePositions(number, candidates[number].offsets), candidates[number].firstTombstone); err != nil && !isDamage(err) {
 			return err
 		} else if firstDamage == nil {
 			firstDamage = err
@@ -78,27 +79,34 @@ func (l *recordLog) eraseBodies(ctx context.Context, erasures *erasureSet, maxTo
 	return firstDamage
 }
 
-// findCandidates returns the records up to last that tombstones may cover, as
-// offsets in their segment by segment number.
-func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) (map[uint64][]uint16, error) {
+// segmentCandidates is the records of one segment that tombstones may cover. None of those precedes firstTombstone.
+type segmentCandidates struct {
+	offsets        []uint16
+	firstTombstone uint64
+}
+
+// findCandidates returns the records up to last that tombstones may cover, by segment number.
+func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) (map[uint64]segmentCandidates, error) {
 	l := c.log
-	candidates := map[uint64][]uint16{}
-	addCandidate := func(position uint64) {
+	candidates := map[uint64]segmentCandidates{}
+	addCandidate := func(position, tombstonePosition uint64) {
 		number := (position - 1) >> l.segmentHeight
-		candidates[number] = append(candidates[number], uint16((position-1)&(1<<l.segmentHeight-1)))
+		found := candidates[number]
+		found.offsets = append(found.offsets, uint16((position-1)&(1<<l.segmentHeight-1)))
+		found.firstTombstone = min(cmp.Or(found.firstTombstone, tombstonePosition), tombstonePosition)
+		candidates[number] = found
 	}
-	var terms []index.Term
-	for _, tombstone := range tombstones {
+	firstTombstones := map[index.Term]uint64{}
+	for _, tombstone := range slices.Backward(tombstones) {
 		for _, target := range tombstone.targets {
 			if target.Position == 0 {
-				terms = append(terms, makeKeyTerm(target.KeyHash))
+				firstTombstones[makeKeyTerm(target.KeyHash)] = tombstone.position
 			} else if target.Position > l.base && target.Position <= last {
-				addCandidate(target.Position)
+				addCandidate(target.Position, tombstone.position)
 			}
 		}
 	}
-	slices.SortFunc(terms, index.Term.Compare)
-	terms = slices.Compact(terms)
+	terms := slices.SortedFunc(maps.Keys(firstTombstones), index.Term.Compare)
 	// A tombstone has postings for its keys too, but holds no body.
 	isTombstone := map[uint64]bool{}
 	for _, tombstone := range tombstones {
@@ -108,7 +116,7 @@ func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) 
 		err := l.queryIndex(func() error {
 			return l.index.Visit(table, terms, l.base+1, last, func(posting index.Posting) bool {
 				if !isTombstone[posting.Position] {
-					addCandidate(posting.Position)
+					addCandidate(posting.Position, firstTombstones[posting.Term])
 				}
 				return true
 			})
@@ -137,11 +145,11 @@ var (
 )
 
 // compactSegment erases the covered bodies at the sorted positions of one segment.
-func (c *compaction) compactSegment(ctx context.Context, positions []uint64) error {
+func (c *compaction) compactSegment(ctx context.Context, positions []uint64, firstTombstone uint64) error {
 	source := c.log.getSegment(positions[0])
 	// The objects belong to the replicas of the tombstone's history.
 	if c.maxTombstone != foreignTombstone {
-		if err := c.log.invalidateObject(source, c.maxTombstone); err != nil {
+		if err := c.log.outdateObject(source, Range{firstTombstone, c.maxTombstone}); err != nil {
 			return err
 		}
 	}

@@ -135,7 +135,7 @@ type recordLog struct {
 func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logState) (*recordLog, error) {
 	l := &recordLog{
 		logFiles: newLogFiles(store.files, shardDirectory, shardID, &state),
-		store:    store, id: state.ID, baseChainHash: state.BaseChainHash, objects: newObjectCatalog(&state),
+		store:    store, id: state.ID, baseChainHash: state.BaseChainHash, objects: newObjectCatalog(&state, &store.options),
 		position: state.Position, writtenPosition: state.Position, chainHash: state.ChainHash,
 	}
 	l.bufferDrained.L = &l.mutex

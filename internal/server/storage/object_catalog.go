@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/rewrites"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
 
@@ -69,8 +70,10 @@ type objectCatalog struct {
 	// adoptedPosition is logState.AdoptedPosition, and localBytes the size of the sealed local segments.
 	adoptedPosition atomic.Uint64
 	localBytes      atomic.Int64
+	// rewrites has its own lock, which is taken last.
+	rewrites *rewrites.Schedule
 
-	writeMutex sync.Mutex // held to read or change a reference file
+	writeMutex sync.Mutex // held to read or change a reference file; taken before mutex
 
 	mutex      sync.Mutex
 	references map[uint64]*Reference // those loaded so far; nil for a segment without one
@@ -83,8 +86,9 @@ type objectCatalog struct {
 	erasedPositions map[uint64]uint64
 }
 
-func newObjectCatalog(state *logState) *objectCatalog {
+func newObjectCatalog(state *logState, options *Options) *objectCatalog {
 	c := &objectCatalog{references: map[uint64]*Reference{}, pending: map[uint64]uint64{}, erasedPositions: map[uint64]uint64{}}
+	c.rewrites = rewrites.NewSchedule(options.ErasureDeadline, state.Position, options.GetTime)
 	c.adoptedPosition.Store(state.AdoptedPosition)
 	return c
 }
@@ -92,6 +96,10 @@ func newObjectCatalog(state *logState) *objectCatalog {
 func (c *objectCatalog) addPending(first uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.addPendingLocked(first)
+}
+
+func (c *objectCatalog) addPendingLocked(first uint64) {
 	c.requestCount++
 	c.pending[first] = c.requestCount
 }
@@ -115,6 +123,20 @@ func (c *objectCatalog) isPending(first uint64) bool {
 // isCurrent reports whether the object is verified, and holds no body whose tombstone has left the backlog.
 func (c *objectCatalog) isCurrent(stored *Reference) bool {
 	return stored != nil && stored.CheckedPosition > 0 && stored.CheckedPosition >= c.adoptedPosition.Load()
+}
+
+// isAcceptable reports whether the object is current, or verified and lacks only tombstones that can wait.
+func (c *objectCatalog) isAcceptable(stored *Reference) bool {
+	return c.isCurrent(stored) || stored != nil && c.rewrites.IsDeferred(stored.Name)
+}
+
+// addDueRewrites makes the segments pending whose deferral ends. No reader sees one in neither state.
+func (c *objectCatalog) addDueRewrites(isLeader bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, first := range c.rewrites.TakeDueSegments(isLeader) {
+		c.addPendingLocked(first)
+	}
 }
 
 func (c *objectCatalog) findLoaded(first uint64) (*Reference, bool) {
@@ -178,6 +200,11 @@ func (l *recordLog) updateReference(source segment, update func(*Reference) *Ref
 
 // setReference stores next, as outdated if a compaction or another object has superseded it, and returns what it stored.
 func (l *recordLog) setReference(next Reference) (*Reference, error) {
+	return l.setReferenceAsOf(next, 0)
+}
+
+// setReferenceAsOf is setReference for an object that is outdated unless it has the tombstones up to compactedPosition.
+func (l *recordLog) setReferenceAsOf(next Reference, compactedPosition uint64) (*Reference, error) {
 	return l.updateReference(l.getSegment(next.First), func(stored *Reference) *Reference {
 		if stored != nil && next.Compare(stored.Name) < 0 {
 			next.SupersededGeneration = max(next.SupersededGeneration, stored.Generation)
@@ -187,16 +214,30 @@ func (l *recordLog) setReference(next Reference) (*Reference, error) {
 		}
 		l.objects.mutex.Lock()
 		defer l.objects.mutex.Unlock()
-		if next.CheckedPosition < l.objects.erasedPositions[next.First] || next.Generation <= next.SupersededGeneration {
+		wasDeferred := stored != nil && l.objects.rewrites.IsDeferred(stored.Name)
+		l.objects.rewrites.CancelDeferral(next.First)
+		if next.Generation <= next.SupersededGeneration {
 			next.CheckedPosition = 0
+		}
+		if next.CheckedPosition < max(compactedPosition, l.objects.erasedPositions[next.First]) {
+			if l.objects.isCurrent(&next) {
+				l.objects.rewrites.DeferRewrite(next.Name, next.Size, next.CheckedPosition+1)
+			}
+			next.CheckedPosition = 0
+		}
+		if wasDeferred && !l.objects.isAcceptable(&next) {
+			l.objects.addPendingLocked(next.First)
 		}
 		return &next
 	})
 }
 
-// invalidateObject makes the Archiver read a segment's object again, because it may be damaged, or
-// hold a body that a tombstone up to erasedPosition covers.
-func (l *recordLog) invalidateObject(source segment, erasedPosition uint64) error {
+// invalidateObject makes the Archiver read a segment's object again, because it may be damaged.
+func (l *recordLog) invalidateObject(source segment) error { return l.outdateObject(source, Range{}) }
+
+// outdateObject records that a segment's object may hold a body that one of the tombstones in a range
+// covers. Unless they can wait, the Archiver reads the object again.
+func (l *recordLog) outdateObject(source segment, tombstones Range) error {
 	if source.last > l.getPosition() {
 		return nil
 	}
@@ -206,18 +247,31 @@ func (l *recordLog) invalidateObject(source segment, erasedPosition uint64) erro
 			return err
 		}
 	}
-	_, err := l.updateReference(source, func(stored *Reference) *Reference {
-		l.objects.addPending(source.first)
+	outdated, err := l.updateReference(source, func(stored *Reference) *Reference {
 		l.objects.mutex.Lock()
 		defer l.objects.mutex.Unlock()
-		l.objects.erasedPositions[source.first] = max(erasedPosition, l.objects.erasedPositions[source.first])
+		l.objects.erasedPositions[source.first] = max(tombstones.To, l.objects.erasedPositions[source.first])
+		switch {
+		case tombstones.To == 0:
+			l.objects.rewrites.CancelDeferral(source.first)
+		case !l.objects.isCurrent(stored):
+		case stored.CheckedPosition >= tombstones.To:
+			return stored
+		default:
+			l.objects.rewrites.DeferRewrite(stored.Name, stored.Size, max(tombstones.From, stored.CheckedPosition+1))
+		}
+		if stored == nil || !l.objects.rewrites.IsDeferred(stored.Name) {
+			l.objects.addPendingLocked(source.first)
+		}
 		if stored == nil {
 			return nil
 		}
 		return new(stored.copyAsOutdated())
 	})
 	// The Archiver may have served the first request with the old reference.
-	l.objects.addPending(source.first)
+	if !l.objects.isAcceptable(outdated) {
+		l.objects.addPending(source.first)
+	}
 	return err
 }
 
@@ -235,7 +289,7 @@ func (s *ShardStore) ConfirmObject(object Object) (bool, error) {
 			return false, nil
 		}
 		stored, err := log.getReference(source)
-		if log.objects.isCurrent(stored) && stored.Object == object {
+		if log.objects.isAcceptable(stored) && stored.Object == object {
 			return true, nil
 		}
 		log.objects.addAwaited(source.first)
@@ -249,7 +303,7 @@ func (s *ShardStore) RecheckObject(position uint64) error {
 	if !log.isArchivable() || position <= log.base || position > log.getPosition() {
 		return nil
 	}
-	return log.invalidateObject(log.getSegment(position), 0)
+	return log.invalidateObject(log.getSegment(position))
 }
 
 // ListReferences returns the references of consecutive segments, from that of position from, and

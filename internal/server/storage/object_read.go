@@ -276,7 +276,7 @@ func (l *recordLog) readEvicted(from, to uint64, needsErasure bool) ([]sealed.Re
 // replaceDamagedObject leaves an object to the Archiver. If it is missing and has a successor, the
 // reference names that at once, unverified: verification needs the index, which may need this segment.
 func (l *recordLog) replaceDamagedObject(damaged *Reference, isMissing bool) error {
-	if err := l.invalidateObject(l.getSegment(damaged.First), 0); err != nil || !isMissing {
+	if err := l.invalidateObject(l.getSegment(damaged.First)); err != nil || !isMissing {
 		return err
 	}
 	listing, err := l.listObjects(l.lifetime, damaged.GetSegmentPrefix())

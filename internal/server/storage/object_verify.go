@@ -221,11 +221,11 @@ func (l *recordLog) verifyObject(ctx context.Context, object Object, syncedPosit
 	if err != nil {
 		return nil, err
 	}
-	// A later compaction invalidates the object for each tombstone that is still in the backlog.
-	if checkedPosition < compactedPosition || hasWrongCitation {
+	if hasWrongCitation {
 		checkedPosition = 0
 	}
-	return l.setReference(Reference{Object: object, IsVerified: !hasWrongCitation, CheckedPosition: checkedPosition})
+	// A later compaction outdates the object for each tombstone that is still in the backlog.
+	return l.setReferenceAsOf(Reference{Object: object, IsVerified: !hasWrongCitation, CheckedPosition: checkedPosition}, compactedPosition)
 }
 
 // scrubObjects reads the objects of the segments that start in positions, and leaves damaged ones to the Archiver.
@@ -245,7 +245,7 @@ func (l *recordLog) scrubObjects(ctx context.Context, positions Range) error {
 		}
 		// An outage must not keep the scrub from the local segments, so it only postpones this check.
 		if errors.Is(err, ErrObjectStore) && ctx.Err() == nil {
-			err = l.invalidateObject(source, 0)
+			err = l.invalidateObject(source)
 		}
 		if err != nil {
 			return err

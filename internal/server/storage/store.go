@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -55,12 +56,15 @@ type Options struct {
 	// while those of all shards exceed LocalHistoryBytes.
 	Objects           objectstore.Bucket
 	LocalHistoryBytes int64
+	// ErasureDeadline is the time within which erasure must reach the objects. With 0, each compaction has them rewritten.
+	ErasureDeadline time.Duration
 	// EvictsRestored makes a backfill from a backup leave each sealed segment in Objects.
 	EvictsRestored bool
 
 	// Tests set these. All replicas of a shard need the same SegmentHeight.
 	FileSystem    vfs.FS
 	SegmentHeight uint8
+	GetTime       func() time.Time
 }
 
 // Store is the storage of one node. It is safe for concurrent use.
@@ -86,6 +90,9 @@ func (o Options) addDefaults(directory string) Options {
 	o.SegmentHeight = cmp.Or(o.SegmentHeight, defaultSegmentHeight)
 	if o.FileSystem == nil {
 		o.FileSystem = vfs.Default
+	}
+	if o.GetTime == nil {
+		o.GetTime = time.Now
 	}
 	if o.Files == nil {
 		o.Files = localFileStore{o.FileSystem, directory}

@@ -155,6 +155,7 @@ func (c *cluster) injectFault(n *node) {
 	case 6:
 		if p != nil {
 			p.archiver.RequestListing()
+			p.archiver.ExpediteErasure(p.GetPosition())
 		}
 	default:
 		c.skipToCommitted(n)
@@ -256,6 +257,7 @@ func (c *cluster) healProcess(p *process) error {
 	}
 	_, compactErr := p.Compact(c.t.Context())
 	p.archiver.RequestListing()
+	p.archiver.ExpediteErasure(p.GetPosition())
 	p.advanceArchive()
 	p.archiveTask.finish()
 	if status := p.archiver.GetStatus(); !p.hasScrubbed || len(status.LostRanges)+len(status.UnknownNames) > 0 || !p.archiver.HasErasedThrough(lastPosition) {

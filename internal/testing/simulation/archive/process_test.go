@@ -65,6 +65,8 @@ func (c *cluster) startProcess(n *node) {
 	p.store, err = storage.Open(storageDirectory, storage.Options{
 		Logger: slog.New(slog.DiscardHandler), MaintenanceBytesPerSecond: math.MaxInt, FileSystem: fileSystem, SegmentHeight: segmentHeight,
 		Objects: connection{&c.bucket, p}, LocalHistoryBytes: n.localHistoryBytes,
+		// Half of the processes defer every rewrite until the final check expedites it.
+		ErasureDeadline: time.Duration(seed>>8&1) * time.Hour, GetTime: func() time.Time { return time.UnixMicro(c.log.GetClock()) },
 	})
 	c.requireNoError("open the storage", err)
 	n.process = p

@@ -1,0 +1,155 @@
+// Package rewrites decides when erasure rewrites the objects of a shard. Readers hide erased content
+// at once, so an object waits until its oldest unapplied tombstone nears the erasure deadline, and is
+// then rewritten with all its tombstones. See journal/decisions/object-rewrites.md.
+package rewrites
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+)
+
+const (
+	// The last 1/marginDivisor of the deadline, and at least minMargin, is for retries and for a follower's takeover.
+	marginDivisor = 8
+	minMargin     = time.Minute
+	// assumedBytesPerSecond is a low estimate of the rate at which a shard's objects are rewritten and confirmed.
+	assumedBytesPerSecond = 8 << 20
+	// maxBatchCount bounds the commit times that a Schedule remembers within one deadline.
+	maxBatchCount = 1024
+)
+
+// tombstoneBatch is the tombstones after the previous batch, up to lastPosition. The first was committed at committedAt.
+type tombstoneBatch struct {
+	lastPosition uint64
+	committedAt  time.Time
+}
+
+// deferral is a verified object that lacks no tombstone below tombstonePosition.
+type deferral struct {
+	name              sealed.Name
+	size              int64
+	tombstonePosition uint64
+	committedAt       time.Time
+}
+
+// Schedule holds the objects whose rewrite can wait. It is only in memory: after a restart, every outdated
+// object is due. It is safe for concurrent use.
+type Schedule struct {
+	deadline time.Duration
+	getTime  func() time.Time
+
+	mutex     sync.Mutex
+	batches   []tombstoneBatch
+	deferrals map[uint64]deferral // by the first position of the segment
+	// duePosition ends the tombstones that must not wait, because they are expedited, old or of unknown age.
+	duePosition uint64
+}
+
+// NewSchedule returns the Schedule of a log that ends at position. It defers nothing unless deadline exceeds a minute.
+func NewSchedule(deadline time.Duration, position uint64, getTime func() time.Time) *Schedule {
+	return &Schedule{deadline: deadline, getTime: getTime, duePosition: position, deferrals: map[uint64]deferral{}}
+}
+
+func (s *Schedule) getMargin() time.Duration { return max(s.deadline/marginDivisor, minMargin) }
+
+// getSlack returns how much longer the leader may leave a tombstone unapplied.
+func (s *Schedule) getSlack(committedAt, now time.Time) time.Duration {
+	// The wall clock covers a suspended machine, and the monotonic one a clock that is set back.
+	return s.deadline - s.getMargin() - max(now.Sub(committedAt), now.Round(0).Sub(committedAt))
+}
+
+// AddTombstone records the log time of the next tombstone. Log time can be ahead of the clock.
+func (s *Schedule) AddTombstone(position uint64, timestamp time.Time) {
+	now := s.getTime()
+	committedAt := now.Add(min(0, timestamp.Sub(now)))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.batches) - 1; last >= 0 && committedAt.Sub(s.batches[last].committedAt) < s.deadline/maxBatchCount {
+		s.batches[last].lastPosition = position
+	} else {
+		s.batches = append(s.batches, tombstoneBatch{position, committedAt})
+	}
+	for len(s.batches) > 0 && s.getSlack(s.batches[0].committedAt, now) <= 0 {
+		s.duePosition, s.batches = max(s.duePosition, s.batches[0].lastPosition), s.batches[1:]
+	}
+}
+
+// Expedite makes the tombstones up to position due.
+func (s *Schedule) Expedite(position uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.duePosition = max(s.duePosition, position)
+}
+
+// DeferRewrite replaces the deferral of the object's segment. The object must be verified, and lack no
+// tombstone below tombstonePosition. It is not deferred if that tombstone is due.
+func (s *Schedule) DeferRewrite(name sealed.Name, size int64, tombstonePosition uint64) {
+	now := s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.deferrals, name.First)
+	index := sort.Search(len(s.batches), func(i int) bool { return s.batches[i].lastPosition >= tombstonePosition })
+	if tombstonePosition > s.duePosition && index < len(s.batches) && s.getSlack(s.batches[index].committedAt, now) > 0 {
+		s.deferrals[name.First] = deferral{name, size, tombstonePosition, s.batches[index].committedAt}
+	}
+}
+
+// CancelDeferral removes the deferral of the segment from position first, if it has one.
+func (s *Schedule) CancelDeferral(first uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.deferrals, first)
+}
+
+// IsDeferred reports whether the rewrite of the named object can wait.
+func (s *Schedule) IsDeferred(name sealed.Name) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	deferred, isFound := s.deferrals[name.First]
+	return isFound && deferred.name == name
+}
+
+// HasDeferredThrough reports whether a deferred object may lack a tombstone up to position.
+func (s *Schedule) HasDeferredThrough(position uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, deferred := range s.deferrals {
+		if deferred.tombstonePosition <= position {
+			return true
+		}
+	}
+	return false
+}
+
+// TakeDueSegments ends the deferrals whose rewrites must start now for all to finish in time, earliest
+// deadline first. A follower leaves half of the margin to the leader, so that normally only the leader uploads.
+func (s *Schedule) TakeDueSegments(isLeader bool) (firstPositions []uint64) {
+	now := s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sorted := slices.SortedFunc(maps.Values(s.deferrals), func(a, b deferral) int {
+		return cmp.Or(cmp.Compare(a.tombstonePosition, b.tombstonePosition), cmp.Compare(a.name.First, b.name.First))
+	})
+	var dueCount int
+	var workDuration time.Duration
+	if !isLeader {
+		workDuration = -s.getMargin() / 2
+	}
+	for i, deferred := range sorted {
+		workDuration += time.Duration(float64(deferred.size) / assumedBytesPerSecond * float64(time.Second))
+		if deferred.tombstonePosition <= s.duePosition || s.getSlack(deferred.committedAt, now) <= workDuration {
+			dueCount = i + 1
+		}
+	}
+	for _, due := range sorted[:dueCount] {
+		delete(s.deferrals, due.name.First)
+		firstPositions = append(firstPositions, due.name.First)
+	}
+	return firstPositions
+}

@@ -1,0 +1,41 @@
+package rewrites
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+)
+
+func TestBulkErasureStartsEarlyEnoughToMeetTheDeadline(t *testing.T) {
+	const deadline, objectCount = time.Hour, 1800
+	for name, logTimeOffset := range map[string]time.Duration{"log time is right": 0, "log time is ahead": 24 * time.Hour} {
+		start := time.Unix(1e9, 0)
+		now := start
+		schedule := NewSchedule(deadline, 0, func() time.Time { return now })
+		schedule.AddTombstone(5000, now.Add(logTimeOffset))
+		for first := range uint64(objectCount) {
+			schedule.DeferRewrite(sealed.Name{First: first + 1}, assumedBytesPerSecond, 5000)
+		}
+		// A worker rewrites one object a second.
+		var queuedCount, doneCount int
+		for ; doneCount < objectCount && now.Sub(start) < 2*deadline; now = now.Add(time.Minute) {
+			queuedCount += len(schedule.TakeDueSegments(true))
+			doneCount = min(doneCount+60, queuedCount)
+		}
+		if elapsed := now.Sub(start); elapsed < deadline*3/4 || elapsed > deadline*15/16 {
+			t.Errorf("%s: the rewrites end after %s, expected shortly before the margin of the deadline of %s", name, elapsed, deadline)
+		}
+	}
+}
+
+func TestTombstoneOfUnknownOrGreatAgeIsNotDeferred(t *testing.T) {
+	schedule, name := NewSchedule(time.Hour, 10, time.Now), sealed.Name{First: 1}
+	schedule.AddTombstone(20, time.Now().Add(-55*time.Minute))
+	schedule.AddTombstone(30, time.Now())
+	for position, expected := range map[uint64]bool{10: false, 20: false, 21: true, 30: true, 31: false} {
+		if schedule.DeferRewrite(name, 1, position); schedule.IsDeferred(name) != expected {
+			t.Errorf("for a tombstone from position %d, IsDeferred is %t", position, !expected)
+		}
+	}
+}
