@@ -45,6 +45,8 @@ type ArchiveConfig struct {
 	MayOffload func() bool
 	// SyncTombstones makes the applied tombstones durable in Store.
 	SyncTombstones func() error
+	// PrepareObject is that of storage.ArchiveConfig.
+	PrepareObject func(ctx context.Context, lastPosition uint64, isRewrite bool) error
 	// ReportError receives each failure, which may be local damage.
 	ReportError     func(error)
 	ListingInterval time.Duration
@@ -74,7 +76,7 @@ func NewArchive(config ArchiveConfig) *Archive {
 	a := &Archive{config: config, requests: wait.NewSignal(), advancedAt: time.Now()}
 	a.archiver = config.Store.NewArchiver(storage.ArchiveConfig{
 		IsUploader: a.isUploader, HasCaughtUp: a.hasCaughtUp, IsConfirmed: a.isConfirmed, ReportLoss: a.reportLoss, ListingInterval: config.ListingInterval,
-		Concurrency: archiveConcurrency, IsLeader: config.IsLeader, SyncTombstones: config.SyncTombstones, ListCopies: a.listCopies,
+		Concurrency: archiveConcurrency, IsLeader: config.IsLeader, SyncTombstones: config.SyncTombstones, ListCopies: a.listCopies, PrepareObject: config.PrepareObject,
 		GetMajority: func() int {
 			_, memberCount, _ := config.ListMembers()
 			return memberCount/2 + 1

@@ -12,7 +12,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // openObjectStore returns nil if the configuration has none.
@@ -33,7 +35,19 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 		CheckOwnership: func(ctx context.Context, maxAge time.Duration) error {
 			return n.checkStoreOwnership(ctx, hosted, maxAge)
 		},
-		MayOffload:      func() bool { return n.registry.GetVersion().State.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
+		MayOffload: func() bool { return n.registry.GetVersion().State.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
+		PrepareObject: func(ctx context.Context, lastPosition uint64, isRewrite bool) error {
+			if isRewrite {
+				return nil
+			}
+			_, note := hosted.GetHead()
+			head, err := proof.ParseHead(note)
+			if err != nil {
+				return err
+			}
+			location := archive.Location{Bucket: n.objects, Shard: hosted.GetName(), ShardID: hosted.GetStore().GetShardID()}
+			return location.StoreSegmentHead(ctx, hosted.GetStore(), head, lastPosition)
+		},
 		SyncTombstones:  hosted.SyncTombstones,
 		ListMembers:     func() ([]history.RemotePeer, int, bool) { return n.listMembers(hosted) },
 		IsLeader:        func() bool { return hosted.Runner.GetStatus().Leader == n.config.Name },

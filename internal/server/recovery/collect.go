@@ -24,6 +24,8 @@ type Input struct {
 	Review  Review
 	Applied *verifier.Verifier
 	Store   *storage.ShardStore
+	// VerifyHead fails unless a majority of the shard's replicas has signed a head from the object store.
+	VerifyHead func(proof.Head) error
 
 	// Genesis is the encoded entry that the registry holds.
 	Genesis []byte
@@ -316,5 +318,5 @@ func (c *collector) extendByRegistryCopy(ctx context.Context, base History) (Ext
 			}
 		}
 	}
-	return Extension{History: newHistory(state, roots), Source: "the node's copy of the registry", HasSignedHead: true, batches: batches}, nil
+	return Extension{History: newHistory(state, roots), Source: "the node's copy of the registry", IsRegistryCopy: true, batches: batches}, nil
 }

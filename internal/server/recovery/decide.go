@@ -95,7 +95,7 @@ func (d *decision) selectExtension(plan *Plan) error {
 		return plan.Local.RegistryErr
 	}
 	candidates := slices.DeleteFunc(slices.Clone(plan.Local.Extensions), func(extension Extension) bool {
-		if extension.HasSignedHead || !extension.contradicts(plan.History) {
+		if extension.IsRegistryCopy || !extension.contradicts(plan.History) {
 			return extension.Position <= plan.Position || extension.contradictsHeads(heads)
 		}
 		return extension.EpochNumber < plan.EpochNumber || extension.contradictsHeads(heads)
@@ -114,7 +114,7 @@ func (d *decision) selectExtension(plan *Plan) error {
 	for _, candidate := range candidates {
 		positions = append(positions, candidate.Position)
 	}
-	if !latest.HasSignedHead && latest.EpochNumber == plan.EpochNumber && !plan.contradictsHeads(heads) &&
+	if !latest.IsRegistryCopy && latest.EpochNumber == plan.EpochNumber && !plan.contradictsHeads(heads) &&
 		!slices.ContainsFunc(candidates, func(extension Extension) bool { return !extension.contradicts(plan.History) }) {
 		positions = append(positions, plan.Position)
 	}

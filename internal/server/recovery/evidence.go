@@ -120,13 +120,15 @@ type Run struct {
 type Extension struct {
 	History
 	Source string
-	// HasSignedHead means that a majority of the replicas has signed its end.
-	HasSignedHead bool
+	// IsRegistryCopy means that the node follows this history, so that it replaces a contradicting Raft log.
+	IsRegistryCopy bool
 
 	objects []storage.Object
 	// citedPositions has, for each of objects, the last tombstone that a stub among its added records cites.
 	citedPositions []uint64
 	batches        []batch.Verified
+	// previous is the extension without the last of objects. Unless that is the Prefix, it has only Position, ChainHash and previous.
+	previous *Extension
 }
 
 // SalvagedRecords describes what a store that did not open has set aside.

@@ -154,7 +154,8 @@ func (n *testNode) planRecovery(request replica.RecoveryRequest) (*Plan, error) 
 	before := n.readFiles(shardDirectory)
 	evidence, err := Collect(n.t.Context(), Input{
 		NodeName: "nl-1", Request: request, Review: testReview{n}, Applied: n.getApplied(), Store: n.shard,
-		Genesis: n.history.GetRecord(1).Data, Peers: n.peers, SalvagedPeers: n.salvagedPeers, Begun: n.begun, MaxReplayedRecords: math.MaxUint64,
+		VerifyHead: func(head proof.Head) error { return n.history.Country.GetRegistry().VerifyHead(n.history.Name, head) },
+		Genesis:    n.history.GetRecord(1).Data, Peers: n.peers, SalvagedPeers: n.salvagedPeers, Begun: n.begun, MaxReplayedRecords: math.MaxUint64,
 	})
 	testutil.RequireNoError(n.t, err)
 	if !maps.EqualFunc(before, n.readFiles(shardDirectory), bytes.Equal) {

@@ -11,7 +11,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -76,11 +78,62 @@ func (c *collector) findObjectExtensions(ctx context.Context, prefix *Prefix) (e
 				storeErr = errors.Join(storeErr, err)
 			}
 		}
-		if len(pending) == pendingCount && len(current.objects) > 0 && (c.Begun == nil || c.Begun.ChainHash == current.ChainHash) {
-			extensions = append(extensions, current)
+		if len(pending) == pendingCount && (c.Begun == nil || c.Begun.ChainHash == current.ChainHash) {
+			signed, err := c.cutToSignedHead(ctx, prefix.chain, current)
+			isKnown := slices.ContainsFunc(extensions, func(other Extension) bool { return other.ChainHash == signed.ChainHash })
+			if storeErr = errors.Join(storeErr, err); len(signed.objects) > 0 && !isKnown {
+				extensions = append(extensions, signed)
+			}
 		}
 	}
-	return extensions, storeErr
+	return removeContinuedExtensions(extensions), storeErr
+}
+
+// removeContinuedExtensions returns those of extensions that no other continues.
+func removeContinuedExtensions(extensions []Extension) []Extension {
+	isContinued := map[entry.Hash]bool{}
+	for _, extension := range extensions {
+		for earlier := extension.previous; earlier != nil; earlier = earlier.previous {
+			isContinued[earlier.ChainHash] = true
+		}
+	}
+	return slices.DeleteFunc(extensions, func(extension Extension) bool { return isContinued[extension.ChainHash] })
+}
+
+func (c *collector) getLocation() archive.Location {
+	return archive.Location{Bucket: c.Store.GetObjectStore(), Shard: c.Request.Shard, ShardID: c.Store.GetShardID()}
+}
+
+// cutToSignedHead returns extension up to its last object that a stored or given head covers. The error describes the rest.
+func (c *collector) cutToSignedHead(ctx context.Context, local *chain, extension Extension) (signed Extension, uncoveredErr error) {
+	for signed = extension; signed.previous != nil; signed = *signed.previous {
+		if slices.ContainsFunc(c.Request.Heads, func(head proof.Head) bool {
+			return head.Size >= signed.Position && extension.Roots[head.Size] == head.Root
+		}) {
+			break
+		}
+		head, err := c.getLocation().ReadSegmentHead(ctx, signed.Position, signed.ChainHash)
+		if err == nil {
+			err = c.VerifyHead(head)
+		}
+		if err == nil {
+			break
+		}
+		uncoveredErr = fmt.Errorf("no signed head, in the store or from --head, covers its objects of positions %d to %d: %w", signed.previous.Position+1, extension.Position, err)
+	}
+	if signed.state != nil {
+		return signed, uncoveredErr
+	}
+	// Only the first and the last extension of a sequence keep their verifier.
+	objects := slices.DeleteFunc(slices.Clone(extension.objects), func(object storage.Object) bool { return object.First > signed.Position })
+	for signed.previous != nil {
+		signed = *signed.previous
+	}
+	var err error
+	for i := 0; i < len(objects) && err == nil; i++ {
+		signed, err = c.extendByObject(ctx, local, signed, objects[i])
+	}
+	return signed, errors.Join(uncoveredErr, err)
 }
 
 func (c *collector) extendByAnyObject(ctx context.Context, local *chain, base Extension, generations []storage.Object) (extended Extension, err error) {
@@ -132,8 +185,12 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 	if err != nil {
 		return base, err
 	}
+	previous := &base
+	if base.previous != nil {
+		previous = &Extension{History: History{Position: base.Position, ChainHash: base.ChainHash}, previous: base.previous}
+	}
 	return Extension{
-		History: newHistory(state, roots), Source: base.Source,
+		History: newHistory(state, roots), Source: base.Source, previous: previous,
 		objects: append(slices.Clip(base.objects), object), citedPositions: append(slices.Clip(base.citedPositions), citedPosition),
 	}, nil
 }

@@ -1,8 +1,8 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -41,6 +42,10 @@ func uploadHistories(t *testing.T, histories ...*logtest.Log) objectstore.Bucket
 		archiver := n.shard.NewArchiver(storage.ArchiveConfig{
 			IsUploader: returnTrue, HasCaughtUp: returnTrue, SyncTombstones: func() error { return nil }, GetMajority: func() int { return 1 },
 			IsConfirmed: func(context.Context, storage.Object) bool { return true },
+			PrepareObject: func(ctx context.Context, lastPosition uint64, _ bool) error {
+				location := archive.Location{Bucket: bucket, Shard: history.Name, ShardID: history.ID}
+				return location.StoreSegmentHead(ctx, n.shard, history.SignHead(history.GetPosition()), lastPosition)
+			},
 		})
 		for testutil.Must(archiver.RunStep(t.Context())) {
 		}
@@ -219,10 +224,48 @@ func TestRecoveryTakesNoObjectWhoseEntriesTheStoreHasReordered(t *testing.T) {
 	for _, record := range slices.Concat(records[1:2], records[:1], records[2:]) {
 		reordered.AppendData(record.Data)
 	}
-	n := startRestoredNode(t, history, backupPosition, uploadHistories(t, reordered))
-	var err error
-	if plan, refusal := n.planRecovery(giveHead(history, backupPosition)); refusal == nil && plan.ChainHash == reordered.GetChainHash(segmentLength) {
-		err = errors.New("the plan takes the reordered object")
+	genuine := uploadHistories(t, history)
+	genuineHead := testutil.Must(genuine.List(t.Context(), "heads/"))[0]
+	for name, changeHead := range map[string]func([]byte) []byte{
+		"no head": deleteFile,
+		"unsigned head": func(content []byte) []byte {
+			return bytes.ReplaceAll(content, []byte("— chainlog/"), []byte("— store/"))
+		},
+		"head of the signed order": func([]byte) []byte {
+			return testutil.Must(genuine.ReadRange(t.Context(), genuineHead.Name, 0, genuineHead.Size))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucket := uploadHistories(t, reordered)
+			changeObjects(t, bucket, "heads/", changeHead)
+			n := startRestoredNode(t, history, backupPosition, bucket)
+			n.requireRefusal(giveHead(history, backupPosition), fmt.Sprintf("covers its objects of positions %d to %d", first, segmentLength))
+			n.requireRecovery(acceptLossAfter(backupPosition), history, backupPosition)
+			findObjectName(t, bucket, 1)
+		})
 	}
-	testutil.ExpectFailure(t, "the plan takes the reordered object", err)
+}
+
+// changeObjects applies change to each object with prefix. A nil result deletes it.
+func changeObjects(t *testing.T, bucket objectstore.Bucket, prefix string, change func([]byte) []byte) {
+	for _, object := range testutil.Must(bucket.List(t.Context(), prefix)) {
+		content := change(testutil.Must(bucket.ReadRange(t.Context(), object.Name, 0, object.Size)))
+		if testutil.RequireNoError(t, bucket.Delete(t.Context(), object.Name)); content != nil {
+			testutil.RequireNoError(t, bucket.PutMarker(t.Context(), object.Name, content))
+		}
+	}
+}
+
+func TestGivenHeadCoversTheObjectsOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := uploadHistories(t, history)
+	changeObjects(t, bucket, "heads/", deleteFile)
+	startRestoredNode(t, history, 5, bucket).requireRecovery(giveHead(history, archivedPosition), history, archivedPosition)
+
+	n, request := startRestoredNode(t, history, 5, bucket), giveHead(history, 2*segmentLength)
+	n.requireRefusal(request, fmt.Sprintf("covers its objects of positions %d to %d", 2*segmentLength+1, archivedPosition))
+	request.AcceptLossAfter = new(uint64(2 * segmentLength))
+	n.requireRecovery(request, history, 2*segmentLength)
+	n.requireRecords(2 * segmentLength)
 }

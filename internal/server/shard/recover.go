@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -77,6 +78,7 @@ func (s *Runner) decideRecovery(ctx context.Context, request *replica.RecoveryRe
 	input := recovery.Input{
 		NodeName: s.getNodeName(s.env.Self), Request: *request, Review: review, Applied: applied, Store: s.store,
 		Genesis: definition.Genesis, ListProposed: s.listUnusedProposals, RegistryCopy: registryCopy, Begun: begun,
+		VerifyHead:    func(head proof.Head) error { return state.VerifyHead(s.name, head) },
 		IsSoleReplica: len(state.ListReplicaNodes(s.name)) == 1, MaxReplayedRecords: s.env.MaxReplayedRecords,
 	}
 	nodes := s.ListLivePeers()

@@ -10,6 +10,9 @@ import (
 // HasObjectStore reports whether the shard's Store has Options.Objects.
 func (s *ShardStore) HasObjectStore() bool { return s.store.options.Objects != nil }
 
+// GetObjectStore returns Options.Objects.
+func (s *ShardStore) GetObjectStore() objectstore.Bucket { return s.store.options.Objects }
+
 // HasObjects reports whether the replica knows of a segment in an object store.
 func (s *ShardStore) HasObjects() bool {
 	log, _ := s.getLogs()

@@ -39,7 +39,8 @@ func HasOwner(ctx context.Context, bucket objectstore.Bucket) (bool, error) {
 	return ownership.IsRecorded(), err
 }
 
-func getShardScope(name entry.ShardName, shardID entry.Hash) string {
+// FormatShardScope returns the path element that identifies a shard in the names of objects.
+func FormatShardScope(name entry.ShardName, shardID entry.Hash) string {
 	return path.Base(formatObjectPrefix(getShardDirectory(name), shardID))
 }
 
@@ -53,7 +54,7 @@ func ReadShardOwner(ctx context.Context, bucket objectstore.Bucket, state *regis
 	}
 	if level := ownership.FeatureLevel; !name.IsRegistry() {
 		definition, _ = state.GetShard(name)
-		ownership, err = objectstore.ReadOwnership(ctx, bucket, getShardScope(name, definition.ID))
+		ownership, err = objectstore.ReadOwnership(ctx, bucket, FormatShardScope(name, definition.ID))
 		ownership.FeatureLevel = level
 	}
 	return ownership.Owner, err
@@ -85,7 +86,7 @@ func (c Claimant) acquireOwnership(ctx context.Context, bucket objectstore.Bucke
 		return err
 	}
 	definition, _ = c.Registry.GetShard(c.Shard)
-	if ownership, err = objectstore.ReadOwnership(ctx, bucket, getShardScope(c.Shard, definition.ID)); err != nil {
+	if ownership, err = objectstore.ReadOwnership(ctx, bucket, FormatShardScope(c.Shard, definition.ID)); err != nil {
 		return err
 	}
 	if !ownership.IsRecorded() {

@@ -122,7 +122,14 @@ func (a *Archiver) uploadSuccessor(ctx context.Context, latest *Reference, scan 
 	if !a.config.HasCaughtUp(ctx) {
 		return Object{}, errReplicaIsBehind
 	}
-	return a.log.uploadObject(ctx, latest.deriveSuccessor(), func() (uint64, error) { return a.syncCommittedTombstones(ctx) }, scan)
+	selectPosition := func() (uint64, error) { return a.syncCommittedTombstones(ctx) }
+	return a.log.uploadObject(ctx, latest.deriveSuccessor(), selectPosition, func(position uint64, visit recordVisitor) error {
+		// A compaction during the scan may add stubs, so PrepareObject follows it.
+		if err := scan(position, visit); err != nil || a.config.PrepareObject == nil {
+			return err
+		}
+		return a.config.PrepareObject(ctx, a.log.getSegment(latest.First).last, latest.Generation > 0)
+	})
 }
 
 // syncCommittedTombstones returns a synced position that covers every tombstone that was committed before the call.
