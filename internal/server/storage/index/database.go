@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,13 +98,17 @@ func (d *Database) openPebble(isReadOnly bool) (err error) {
 	options.TargetFileSizes[0] = memTableBytes / 2
 	// Pages are packed hashes and varints, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Open panics after a failed sync of the directory, and can panic in its cleanup after another I/O error.
+	// Open can panic in its cleanup after an I/O error.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("pebble: %v", cause)
 		}
 	}()
 	d.pebble, err = pebble.Open(d.directory, options)
+	if failure := d.GetFailure(); err == nil && failure != nil {
+		_ = d.pebble.Close() // Only releases the lock and the descriptors.
+		d.pebble, err = nil, failure
+	}
 	return err
 }
 
@@ -132,7 +137,7 @@ func (d *Database) use(operation func() error) error {
 		err = pebble.ErrClosed
 	}
 	if err == nil && !d.damaged.Load() {
-		err = operation()
+		err = cmp.Or(operation(), d.GetFailure())
 	}
 	d.detectDamage(err)
 	isDamaged := d.damaged.Load()

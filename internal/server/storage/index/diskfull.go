@@ -15,8 +15,10 @@ import (
 const diskFullRetryInterval = 100 * time.Millisecond
 
 // spaceWaitingFileSystem retries operations that fail with a space error until they
-// succeed, because Pebble cannot continue after a failed write to its log or manifest. It makes
-// any other failed write or sync permanent, because Pebble would repeat those of a flush without end.
+// succeed, because Pebble cannot continue after a failed write to its log or manifest.
+//
+// Pebble would panic after any other failed write or sync, so only the Database learns of it. From then on, every
+// modification succeeds without effect: the files stay as after a crash at the failed call.
 type spaceWaitingFileSystem struct {
 	vfs.FS
 	monitor *fileutil.WriteMonitor
@@ -35,11 +37,15 @@ func newSpaceWaitingFileSystem(inner vfs.FS, monitor *fileutil.WriteMonitor) *sp
 	return s
 }
 
-func (s *spaceWaitingFileSystem) recordFailure(err error) error {
-	if err != nil {
-		s.fail(err)
+func (s *spaceWaitingFileSystem) hasFailed() bool { return s.failure.Err() != nil }
+
+// runUnlessFailed makes an error of operation the cause of failure.
+func (s *spaceWaitingFileSystem) runUnlessFailed(operation func() error) {
+	if !s.hasFailed() {
+		if err := operation(); err != nil {
+			s.fail(err)
+		}
 	}
-	return err
 }
 
 func (s *spaceWaitingFileSystem) addWaiters(count int) {
@@ -68,9 +74,8 @@ func (s *spaceWaitingFileSystem) retry(operation func() error) error {
 }
 
 func (s *spaceWaitingFileSystem) openFile(open func() (vfs.File, error)) (vfs.File, error) {
-	if err := context.Cause(s.failure); err != nil {
-		time.Sleep(diskFullRetryInterval) // Pebble retries at once, until it is closed.
-		return nil, err
+	if s.hasFailed() {
+		open = func() (vfs.File, error) { return vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified) }
 	}
 	var file vfs.File
 	if err := s.retry(func() (err error) { file, err = open(); return err }); err != nil {
@@ -92,7 +97,15 @@ func (s *spaceWaitingFileSystem) OpenDir(name string) (vfs.File, error) {
 }
 
 func (s *spaceWaitingFileSystem) Rename(oldName, newName string) error {
-	return s.retry(func() error { return s.FS.Rename(oldName, newName) })
+	s.runUnlessFailed(func() error { return s.retry(func() error { return s.FS.Rename(oldName, newName) }) })
+	return nil
+}
+
+func (s *spaceWaitingFileSystem) Remove(name string) error {
+	if s.hasFailed() {
+		return nil
+	}
+	return s.FS.Remove(name)
 }
 
 type spaceWaitingFile struct {
@@ -100,26 +113,31 @@ type spaceWaitingFile struct {
 	fileSystem *spaceWaitingFileSystem
 }
 
-func (f *spaceWaitingFile) Write(data []byte) (writtenCount int, err error) {
-	err = f.fileSystem.retry(func() error {
-		count, err := f.File.Write(data[writtenCount:])
-		writtenCount += count
-		return err
+func (f *spaceWaitingFile) Write(data []byte) (int, error) {
+	writtenCount := 0
+	f.fileSystem.runUnlessFailed(func() error {
+		return f.fileSystem.retry(func() error {
+			count, err := f.File.Write(data[writtenCount:])
+			writtenCount += count
+			return err
+		})
 	})
-	return writtenCount, f.fileSystem.recordFailure(err)
+	return len(data), nil
 }
 
 func (f *spaceWaitingFile) Sync() error {
-	return f.fileSystem.recordFailure(f.fileSystem.monitor.RunWrite(f.File.Sync))
+	f.fileSystem.runUnlessFailed(func() error { return f.fileSystem.monitor.RunWrite(f.File.Sync) })
+	return nil
 }
 
 func (f *spaceWaitingFile) SyncData() error {
-	return f.fileSystem.recordFailure(f.fileSystem.monitor.RunWrite(f.File.SyncData))
+	f.fileSystem.runUnlessFailed(func() error { return f.fileSystem.monitor.RunWrite(f.File.SyncData) })
+	return nil
 }
 
-func (f *spaceWaitingFile) SyncTo(length int64) (isFullSync bool, err error) {
-	isFullSync, err = f.File.SyncTo(length)
-	return isFullSync, f.fileSystem.recordFailure(err)
+func (f *spaceWaitingFile) SyncTo(length int64) (isFullSync bool, _ error) {
+	f.fileSystem.runUnlessFailed(func() (err error) { isFullSync, err = f.File.SyncTo(length); return err })
+	return isFullSync, nil
 }
 
 // Preallocate does nothing: it is only a hint, and it would reserve megabytes for an idle node.
@@ -155,6 +173,9 @@ func (d *Database) runUntilDiskFull(operation func() error) error {
 	go func() { result <- operation() }()
 	select {
 	case err := <-result:
+		if d.fileSystem.hasFailed() {
+			return d.GetFailure()
+		}
 		return err
 	case <-diskFull:
 		return d.makeDiskFullError()

@@ -1,11 +1,9 @@
 package index
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -103,28 +101,59 @@ func TestFailedSyncOfTheDirectoryAtOpenIsAnError(t *testing.T) {
 }
 
 func TestFailedSyncOfTheDirectoryInAFlushCausesNoPanic(t *testing.T) {
-	const childVariable = "CHAINLOG_TEST_FAILED_SYNC"
-	if os.Getenv(childVariable) == "" {
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), childVariable+"=1")
-		output, err := command.CombinedOutput()
-		if err != nil {
-			err = fmt.Errorf("%w: %s", err, output)
-		}
-		testutil.ExpectFailure(t, "panic: input/output error", err)
-		return
-	}
-	fileSystem, isFaulty := newFaultyFileSystem("/index", syscall.EIO, errorfs.OpFileSync)
-	// With this size, the flush replaces the manifest.
-	database := testutil.Must(pebble.Open("/index", &pebble.Options{FS: newSpaceWaitingFileSystem(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	faulty, isFaulty := newFaultyFileSystem("/index", syscall.EIO, errorfs.OpFileSync)
+	fileSystem := newSpaceWaitingFileSystem(errorfs.Wrap(faulty, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isFaulty.CompareAndSwap(false, strings.Contains(operation.Path, "marker.manifest.000002"))
 		return nil
-	})), new(fileutil.WriteMonitor)), MaxManifestFileSize: 1}))
-	testutil.RequireNoError(t, database.Set([]byte("key"), nil, pebble.Sync))
-	testutil.RequireNoError(t, database.Flush())
+	})), new(fileutil.WriteMonitor))
+	// With this size, the flush replaces the manifest.
+	database := testutil.Must(pebble.Open("/index", &pebble.Options{FS: fileSystem, MaxManifestFileSize: 1}))
+	testutil.RequireNoError(t, errors.Join(database.Set([]byte("key"), nil, pebble.Sync), database.Flush(), database.Close()))
+	if cause := context.Cause(fileSystem.failure); !errors.Is(cause, syscall.EIO) {
+		t.Fatalf("the failure is %v, expected EIO", cause)
+	}
 }
 
-// Pebble expects its logger's Fatalf not to return, and continues its flush when it does.
+func TestEachFailedWriteSyncOrRenameIsAnErrorAndLosesNoSyncedPosting(t *testing.T) {
+	kinds := []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename}
+	for failingCount := int32(1); ; failingCount++ {
+		var (
+			operationCount atomic.Int32
+			synced         []uint64
+		)
+		memory := vfs.NewCrashableMem()
+		database, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if slices.Contains(kinds, operation.Kind) && operationCount.Add(1) == failingCount {
+				return syscall.EIO
+			}
+			return nil
+		})), "/index", new(fileutil.WriteMonitor), slog.New(slog.DiscardHandler))
+		if err == nil {
+			var x *Index
+			for x, err = database.OpenIndex(1, 0, 0); err == nil && len(synced) < 3; {
+				addPosting(x, Term{})
+				if err = x.Sync(); err == nil {
+					synced, err = append(synced, x.GetPosition()), database.use(database.pebble.Flush)
+				}
+			}
+			err = errors.Join(err, database.Close())
+		}
+		if operationCount.Load() < failingCount {
+			testutil.RequireNoError(t, err)
+			return
+		}
+		if !errors.Is(err, ErrFailed) {
+			t.Fatalf("with EIO at operation %d, the error is %v, expected ErrFailed", failingCount, err)
+		}
+		if count := uint64(len(synced)); count > 0 {
+			x := testutil.Must(openTestDatabase(t, memory.CrashClone(vfs.CrashCloneCfg{}), "/index").OpenIndex(1, 0, count))
+			if positions, err := findPositions(x, Term{}, 1, count); err != nil || !slices.Equal(positions, synced) {
+				t.Fatalf("after EIO at operation %d and a crash, the lookup returned %v, %v; expected %v", failingCount, positions, err, synced)
+			}
+		}
+	}
+}
+
 func TestFatalErrorOfTheManifestGivesNoIncompleteAnswer(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSync} {
 		var isFaulty atomic.Bool
@@ -140,7 +169,7 @@ func TestFatalErrorOfTheManifestGivesNoIncompleteAnswer(t *testing.T) {
 		testutil.RequireNoError(t, x.Sync())
 		isFaulty.Store(true)
 		testutil.Must(database.pebble.AsyncFlush())
-		testutil.WaitUntil(t, "Pebble has called Fatalf", func() bool { return database.failure.Load() != nil })
+		testutil.WaitUntil(t, "the database has failed", func() bool { return database.GetFailure() != nil })
 		if positions, err := findPositions(x, Term{}, 1, 1); !errors.Is(err, ErrFailed) {
 			t.Errorf("the lookup in the failed database returned %v, %v; expected ErrFailed", positions, err)
 		}
