@@ -34,6 +34,7 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 		return nil, err
 	}
 	request.Epoch = n.planEpoch(ctx, hosted, statuses, request)
+	request.DefersInheritedEntries = request.Epoch != nil || version.GetFeatureLevel() >= entry.KindEpoch.GetFeatureLevel()
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return nil, err
 	}

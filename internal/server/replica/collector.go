@@ -28,7 +28,9 @@ type reportCollector struct {
 	lastFreezer NodeID
 	// hasCurrentDisk is true if only a reconnect has made this replica unconfirmed.
 	hasCurrentDisk bool
-	nonce          uint64
+	// joinPoint is the last snapshot that this replica refused because it lacked inherited entries.
+	joinPoint ApplyPoint
+	nonce     uint64
 	// answers holds each node's last answer with nonce, so each was built after the reportCollector began.
 	answers map[NodeID]*report
 	// latest holds each node's last report of any kind. It only guides membership changes.
@@ -64,7 +66,7 @@ func (r *Replica) queryReports() {
 		}
 		for _, node := range r.reports.listQueriedNodes() {
 			if r.getPeer(node).IsAlive {
-				r.reports.sendReport(node, purpose, s.nonce, logFragment{}, 0, false)
+				r.reports.sendReport(node, purpose, s.nonce, s.buildInheritedRequest(), 0, false)
 			}
 		}
 	}
@@ -138,6 +140,8 @@ func (r *Replica) sendAnswer(query *report) {
 			sources = append(slices.Clip(sources), logFragment{r.state.generation, r.log})
 		}
 		continuation = sources.findContinuation(query.generation, query.last)
+	} else if request := query.continuation; r.isLeader() {
+		continuation = fragmentSet{{r.state.generation, r.log}}.findContinuation(request.generation, request.log.base)
 	}
 	var salvagedPosition uint64
 	if query.acceptsSalvagedPosition && r.config.GetSalvagedPosition != nil {
@@ -176,6 +180,7 @@ func (r *Replica) receiveReport(received *report) {
 				return
 			}
 		}
+		r.storeInheritedEntries(continuation)
 		r.reports.answers[node] = received
 		if received.isLeader {
 			r.receiveLeaderReport(received)

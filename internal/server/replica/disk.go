@@ -111,11 +111,16 @@ func (q *diskQueue) rewriteLog() {
 	if q.hasLog() && !q.state.hasLostWrites {
 		q.fragments = nil
 	}
-	for _, record := range q.fragments.buildRecords(q.state.id) {
-		q.writeRecord(record, math.MaxUint64)
-	}
+	q.writeFragments(q.fragments)
 	q.writeEntries(max(q.pipeline.storedIndex, q.log.base.index), true)
 	q.pending[len(q.pending)-1].supersedesBefore = firstSequence
+}
+
+// writeFragments emits the records for fragments. A record of the state must follow them.
+func (q *diskQueue) writeFragments(fragments fragmentSet) {
+	for _, record := range fragments.buildRecords(q.state.id) {
+		q.writeRecord(record, math.MaxUint64)
+	}
 }
 
 // rewriteAndHold makes a change of identity, term or log durable before any Raft message follows.

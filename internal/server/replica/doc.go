@@ -21,4 +21,6 @@
 //     and Raft messages never cross generations.
 //  5. A generation is provisional until it has enough voters for a receipt. Until then it takes no
 //     proposal, and ranks as the log that it started from, whatever its number.
+//  6. At feature level 2, a proposal that a generation inherits without a known commit is applied only
+//     once a majority has stored that the generation is no longer provisional.
 package replica

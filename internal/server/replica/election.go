@@ -136,7 +136,7 @@ func (e *electionTimer) shouldRequestLeadership(diskDelay time.Duration) bool {
 		e.now.Monotonic >= e.nextTransferRequestAt && !e.isBusyAfterLeaderChange() && e.mayCampaign() && e.isSettled() &&
 		!e.getPeer(e.config.Node).DeclinesLeadership && diskDelay <= slowWriteDuration &&
 		(e.slowDiskAt == 0 || e.now.Monotonic-e.slowDiskAt >= slowDiskPenalty) && (e.isUnfit == nil || !e.isUnfit()) &&
-		e.log.countBytes(e.applied.id.index, e.state.commit) <= maxLagBytes
+		!e.isApplierLagging()
 }
 
 func (e *electionTimer) isBusyAfterLeaderChange() bool {

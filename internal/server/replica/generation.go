@@ -25,12 +25,37 @@ func (d *decoder) readLogVersion() logVersion {
 	return logVersion{generation: d.ReadUvarint(), last: d.readEntryID()}
 }
 
+// appendOptionalLogVersion appends nothing for zero, so a flag must precede it.
+func appendOptionalLogVersion(buffer []byte, v logVersion) []byte {
+	if v == (logVersion{}) {
+		return buffer
+	}
+	return appendLogVersion(buffer, v)
+}
+
+func (d *decoder) readOptionalLogVersion(isPresent bool) logVersion {
+	if !isPresent {
+		return logVersion{}
+	}
+	return d.readLogVersion()
+}
+
 // getLogVersion returns the version of a log that has applied m and ends at last.
 func (m membership) getLogVersion(last entryID) logVersion {
-	if m.isProvisional {
+	switch {
+	case !m.isProvisional:
+		return logVersion{generation: m.generation, last: last}
+	case !m.lacksOrigin(last):
 		return m.origin
+	case m.originCommit.generation == m.origin.generation:
+		return logVersion{generation: m.origin.generation, last: last}
 	}
-	return logVersion{generation: m.generation, last: last}
+	return m.originCommit
+}
+
+// lacksOrigin reports whether deferred inherited entries follow last.
+func (m membership) lacksOrigin(last entryID) bool {
+	return m.originCommit != logVersion{} && last.index < m.origin.last.index
 }
 
 // dataVersion orders the data of replicas across generations.
@@ -155,16 +180,18 @@ func (r *Replica) startGeneration() {
 		r.state.commit = r.applied.id.index
 	}
 	r.state = durableState{
-		id:         generateRaftID(r.config.Node, r.random),
-		generation: generation,
-		diskEpoch:  r.config.DiskEpoch,
-		term:       max(r.state.term, r.log.getLastID().term),
-		commit:     r.state.commit,
-		isFounder:  true,
-		origin:     own.getDataThrough(own.last).logVersion,
-		epoch:      epoch,
+		id:           generateRaftID(r.config.Node, r.random),
+		generation:   generation,
+		diskEpoch:    r.config.DiskEpoch,
+		term:         max(r.state.term, r.log.getLastID().term),
+		commit:       r.state.commit,
+		isFounder:    true,
+		origin:       own.getDataThrough(own.last).logVersion,
+		originCommit: r.findOriginCommit(),
+		epoch:        epoch,
 	}
 	r.membership = newFounderMembership(r.state)
+	r.pipeline.setDeferredMembership(r.membership)
 	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position)
 	r.disk.rewriteAndHold()
 	latest := r.reports.latest
@@ -185,5 +212,5 @@ func (c *reportCollector) drawGeneration() uint64 {
 }
 
 func newFounderMembership(state durableState) membership {
-	return membership{generation: state.generation, voters: []uint64{state.id}, isProvisional: true, origin: state.origin, epoch: state.epoch}
+	return membership{generation: state.generation, voters: []uint64{state.id}, isProvisional: true, origin: state.origin, originCommit: state.originCommit, epoch: state.epoch}
 }

@@ -161,7 +161,7 @@ func (r *Replica) tickLeader() {
 // some disk always does. Nothing piles up behind a membership change or the first entry of a term,
 // since those stop proposals.
 func (l *leaderState) isDiskTooSlow(diskDelay time.Duration) bool {
-	isDelaying := l.pipeline.queuedIndex < l.state.commit || l.log.countBytes(l.applied.id.index, l.state.commit) > maxLagBytes
+	isDelaying := l.pipeline.queuedIndex < l.state.commit || l.isApplierLagging()
 	isDelaying = isDelaying && l.state.commit > l.pipeline.loggedIndex || l.config.Placement.needsDurableCommit() && l.pipeline.durableCommit < l.state.commit
 	if !isDelaying || diskDelay < heartbeatInterval {
 		l.throttledAt = 0

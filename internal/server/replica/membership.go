@@ -57,6 +57,9 @@ type membership struct {
 	// its log holds no proposal beyond origin, which is zero afterwards.
 	isProvisional bool
 	origin        logVersion
+	// originCommit is the prefix of origin that is known to be committed by a majority, or zero if no
+	// proposal is deferred.
+	originCommit logVersion
 	// epoch is that of the recovery that the generation descends from, or nil.
 	epoch *Epoch
 }
@@ -145,8 +148,8 @@ func (m membership) isFollowedBy(change *raftpb.ConfChangeV2, next membership) b
 
 func appendMembership(buffer []byte, m membership) []byte {
 	buffer = appendNumbers(buffer, m.generation, m.version, m.removedVoter, m.targetSet, m.activeSet)
-	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, reservedFlag, m.isJoint(), reservedFlag, m.epoch != nil), m.origin)
-	buffer = appendEpoch(buffer, m.epoch)
+	buffer = appendLogVersion(appendFlags(buffer, m.isProvisional, reservedFlag, m.isJoint(), reservedFlag, m.epoch != nil, m.originCommit != logVersion{}), m.origin)
+	buffer = appendOptionalLogVersion(appendEpoch(buffer, m.epoch), m.originCommit)
 	if m.isJoint() {
 		buffer = appendNumbers(buffer, m.incomingVoter, m.outgoingVoter)
 	}
@@ -161,9 +164,9 @@ func (d *decoder) readMembership() membership {
 		targetSet:    d.ReadUvarint(),
 		activeSet:    d.ReadUvarint(),
 	}
-	var isJoint, hasEpoch bool
-	d.readFlags(&m.isProvisional, new(bool), &isJoint, new(bool), &hasEpoch)
-	if m.origin, m.epoch = d.readLogVersion(), d.readEpoch(hasEpoch); isJoint {
+	var isJoint, hasEpoch, hasOriginCommit bool
+	d.readFlags(&m.isProvisional, new(bool), &isJoint, new(bool), &hasEpoch, &hasOriginCommit)
+	if m.origin, m.epoch, m.originCommit = d.readLogVersion(), d.readEpoch(hasEpoch), d.readOptionalLogVersion(hasOriginCommit); isJoint {
 		m.incomingVoter, m.outgoingVoter = d.ReadUvarint(), d.ReadUvarint()
 	}
 	m.voters, m.learners = d.readIDs(), d.readIDs()

@@ -30,6 +30,8 @@ type applyPipeline struct {
 	storedIndex, emittedIndex, queuedIndex uint64
 	queue                                  []Batch
 	outstandingCount                       int
+	// emittedGeneration and emittedVersion identify the membership of the last outstanding Batch.
+	emittedGeneration, emittedVersion uint64
 	// loggedIndex is the last entry that the Raft library has delivered, which it does once the entry
 	// is committed and in the WAL. It trails queuedIndex only through queueAheadOfDisk.
 	loggedIndex uint64
@@ -145,12 +147,23 @@ func (r *Replica) emitBatches() {
 	for len(p.queue) > 0 && p.queue[0].id.index <= lastIndex && p.outstandingCount < MaxOutstandingBatches &&
 		(p.outstandingCount == 0 || r.log.countBytes(r.applied.id.index, p.emittedIndex) < maxOutstandingBytes) &&
 		(r.snapshot == nil || !r.snapshot.isEmitted) {
-		r.effects.Batches = append(r.effects.Batches, p.queue[0])
-		p.emittedIndex = p.queue[0].id.index
-		p.outstandingCount++
+		if p.isNextBatchDeferred() {
+			r.emitDeferredMembership()
+			if p.outstandingCount > 0 || !r.reports.hasJoinerAhead() {
+				break
+			}
+		}
+		r.emitBatch(p.queue[0])
 		p.queue[0], p.queue = Batch{}, p.queue[1:]
 	}
 	r.emitSnapshot()
+}
+
+func (s *localState) emitBatch(batch Batch) {
+	p := &s.pipeline
+	s.effects.Batches = append(s.effects.Batches, batch)
+	p.emittedIndex, p.emittedGeneration, p.emittedVersion = batch.id.index, batch.membership.generation, batch.membership.version
+	p.outstandingCount++
 }
 
 // ReportApplied reports, once for each Batch and in order, that its records are in storage.
@@ -164,7 +177,7 @@ func (r *Replica) ReportApplied(progress Progress) {
 // ReportStored reports that the state and records at point, a result of [Applier.GetPoint], are
 // durable.
 func (r *Replica) ReportStored(point ApplyPoint) {
-	r.isAppliedUnstored = r.isAppliedUnstored && point.id != r.applied.id
+	r.isAppliedUnstored = r.isAppliedUnstored && (point.id != r.applied.id || point.membership.generation != r.applied.membership.generation)
 	if point.id.index <= r.pipeline.emittedIndex && r.log.getTerm(point.id.index) == point.id.term {
 		r.pipeline.storedIndex = max(r.pipeline.storedIndex, point.id.index)
 		r.compactLog()

@@ -70,7 +70,9 @@ func (p membershipPlanner) findNextLearner() uint64 {
 // reconcileMembership makes the leader propose the next change towards the target set
 // and the Raft IDs that its nodes report.
 func (r *Replica) reconcileMembership() {
-	if !r.isLeader() || !r.mayAppend() || r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.planner.isReplaced) && r.planner.findNextLearner() == raft.None {
+	// The commit of any further change ends the deferral of inherited entries.
+	needsChange := !r.membership.isProvisional && r.pipeline.isNextBatchDeferred()
+	if !r.isLeader() || !r.mayAppend() || !needsChange && r.isSettled() && !slices.ContainsFunc(r.membership.voters, r.planner.isReplaced) && r.planner.findNextLearner() == raft.None {
 		return
 	}
 	current, placement := r.membership, r.config.Placement
@@ -99,9 +101,9 @@ func (r *Replica) reconcileMembership() {
 		next.activeSet = max(next.activeSet, target.Number)
 	}
 	if placement.hasEnoughVoters(next) {
-		next.isProvisional, next.origin = false, logVersion{}
+		next.isProvisional, next.origin, next.originCommit = false, logVersion{}, logVersion{}
 	}
-	if !changesMembers && current.removedVoter == 0 && next.targetSet == current.targetSet && next.activeSet == current.activeSet &&
+	if !changesMembers && !needsChange && current.removedVoter == 0 && next.targetSet == current.targetSet && next.activeSet == current.activeSet &&
 		next.isProvisional == current.isProvisional {
 		return
 	}

@@ -24,8 +24,9 @@ type durableState struct {
 	// For a replica without a log, origin is the intact log that it has set aside, or zero.
 	isFounder bool
 	origin    logVersion
-	// epoch is that of a founder's first membership, or nil.
-	epoch *Epoch
+	// originCommit and epoch are those of a founder's first membership, or zero.
+	originCommit logVersion
+	epoch        *Epoch
 	// isNew is Config.IsNew, kept until the replica first has a log.
 	isNew bool
 	// hasLostWrites is Config.HasLostWrites, kept until the replica gives up this Raft ID.
@@ -78,10 +79,11 @@ func (d *decoder) readEntries(previousIndex uint64) []*raftpb.Entry {
 
 func encodeRecord(record walRecord) [][]byte {
 	s := record.state
-	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew, s.hasLostWrites, record.isFragment, s.hasSupersededDisk, s.epoch != nil)
+	header := appendFlags(append(make([]byte, 0, 96), formatVersion), record.isPartial, s.isFounder, s.isNew, s.hasLostWrites, record.isFragment, s.hasSupersededDisk, s.epoch != nil,
+		s.originCommit != logVersion{})
 	header = appendNumbers(header, s.id, s.generation, s.diskEpoch, s.term, s.vote, s.commit)
 	header = appendNumbers(header, s.floor.term, s.floor.index, record.previous.term, record.previous.index)
-	return appendEntryParts(appendEpoch(appendLogVersion(header, s.origin), s.epoch), record.entries)
+	return appendEntryParts(appendOptionalLogVersion(appendEpoch(appendLogVersion(header, s.origin), s.epoch), s.originCommit), record.entries)
 }
 
 func (d *decoder) readEntryID() entryID {
@@ -90,12 +92,12 @@ func (d *decoder) readEntryID() entryID {
 
 func decodeRecord(data []byte) (record walRecord, err error) {
 	d, s := newDecoder(data), &record.state
-	var hasEpoch bool
-	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew, &s.hasLostWrites, &record.isFragment, &s.hasSupersededDisk, &hasEpoch)
+	var hasEpoch, hasOriginCommit bool
+	d.readFlags(&record.isPartial, &s.isFounder, &s.isNew, &s.hasLostWrites, &record.isFragment, &s.hasSupersededDisk, &hasEpoch, &hasOriginCommit)
 	s.id, s.generation, s.diskEpoch = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.term, s.vote, s.commit = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	s.floor, record.previous, s.origin = d.readEntryID(), d.readEntryID(), d.readLogVersion()
-	s.epoch = d.readEpoch(hasEpoch)
+	s.epoch, s.originCommit = d.readEpoch(hasEpoch), d.readOptionalLogVersion(hasOriginCommit)
 	record.entries = d.readEntries(record.previous.index)
 	return record, d.Finish()
 }

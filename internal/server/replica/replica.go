@@ -251,7 +251,7 @@ func (r *Replica) TakeEffects() Effects {
 	effects := r.effects
 	effects.StatusChanged = summary != r.lastSummary
 	effects.ReleasedWrite = r.disk.findReleasedWrite()
-	effects.NeedsStore = !r.hasLog() && r.isAppliedUnstored || r.log.countBytes(r.pipeline.storedIndex, r.applied.id.index) > storeThresholdBytes ||
+	effects.NeedsStore = (!r.hasLog() || r.pipeline.isNextBatchDeferred()) && r.isAppliedUnstored || r.log.countBytes(r.pipeline.storedIndex, r.applied.id.index) > storeThresholdBytes ||
 		r.pipeline.storedIndex < r.pipeline.requestedStoreIndex && r.pipeline.requestedStoreIndex <= r.applied.id.index
 	r.effects, r.lastSummary = Effects{}, summary
 	return effects

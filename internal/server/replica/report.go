@@ -40,7 +40,8 @@ type report struct {
 	pending []membership
 	// fragmentEnd is the last proposal that the sender has set aside, or zero.
 	fragmentEnd logVersion
-	// continuation extends the log of a recipient whose query acceptsFragments.
+	// continuation extends the log of a recipient whose query acceptsFragments. In a query it is a result of
+	// buildInheritedRequest, which the continuation of a leader's answer follows.
 	continuation logFragment
 	// salvagedPosition is the sender's Config.GetSalvagedPosition. It is encoded only if hasSalvagedPosition.
 	salvagedPosition uint64

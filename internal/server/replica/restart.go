@@ -89,7 +89,12 @@ func (r *Replica) SetDiskEpoch(epoch uint64) {
 // rejoinOnceStored calls rejoin if the records of all committed entries are durable, and otherwise requests
 // that, for the caller's next attempt. The other replicas may have skipped those records.
 func (r *Replica) rejoinOnceStored(reason string) {
-	if p := &r.pipeline; slices.ContainsFunc(r.log.getRange(p.storedIndex, p.queuedIndex), isProposal) {
+	if p := &r.pipeline; p.isNextBatchDeferred() {
+		// The deferred entries become fragments, which continue only a stored point of their generation.
+		if r.isAppliedUnstored || p.outstandingCount > 0 || r.applied.membership.generation != r.state.generation {
+			return
+		}
+	} else if slices.ContainsFunc(r.log.getRange(p.storedIndex, p.queuedIndex), isProposal) {
 		p.requestedStoreIndex = p.queuedIndex
 		return
 	}

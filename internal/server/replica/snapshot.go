@@ -42,6 +42,8 @@ func (r *Replica) receiveSnapshot(m *raftpb.Message) error {
 	case !r.hasLog() && !point.membership.hasMember(r.state.id):
 		// Only a point after this Raft ID's addition covers all that the node acknowledged under earlier
 		// ones. The leader repeats the snapshot after its next heartbeat.
+	case !r.prepareJoinLog(point):
+		// The leader repeats the snapshot after its next heartbeat.
 	default:
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
 		r.snapshot = &pendingSnapshot{point: point, leader: m.GetFrom(), term: m.GetTerm()}
@@ -87,9 +89,10 @@ func (r *Replica) ReportSnapshot(isInstalled bool) {
 	}
 	r.config.Logger.Info("installed snapshot", "position", point.Position, "index", point.id.index)
 	r.stopRaft()
-	r.resetLog(memoryLog{base: point.id}, point.membership)
+	log, _ := r.buildJoinLog(point)
+	r.resetLog(log, point.membership)
 	r.state.commit, r.state.isNew = point.id.index, false
-	r.state.isFounder, r.state.origin, r.state.epoch = false, logVersion{}, nil
+	r.state.isFounder, r.state.origin, r.state.originCommit, r.state.epoch = false, logVersion{}, logVersion{}, nil
 	r.clearReachedFloor()
 	r.disk.rewriteAndHold()
 	if !r.isUnconfirmed() {

@@ -139,7 +139,7 @@ func (s *localState) getState() State {
 // committed when it started.
 func (r *Replica) canServe() bool {
 	return r.raft != nil && r.isVoter() && r.state.floor == entryID{} && r.applied.Position > 0 &&
-		r.applied.membership.hasVoter(r.state.id) && r.applied.id.index >= r.pipeline.recoveredIndex
+		r.applied.membership.hasVoter(r.state.id) && (r.applied.id.index >= r.pipeline.recoveredIndex || r.pipeline.isNextBatchDeferred())
 }
 
 func (s *localState) acceptsAppends() bool {

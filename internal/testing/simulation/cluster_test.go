@@ -34,8 +34,8 @@ type options struct {
 	cancelsMoves bool
 	// usesConditions makes the writers compete for a few keys with conditional entries.
 	usesConditions bool
-	// omitsEpochs accepts each loss without an epoch, as at feature level 1.
-	omitsEpochs bool
+	// hasFeatureLevel1 makes each recovery record no epoch and defer no inherited entry.
+	hasFeatureLevel1 bool
 	// trace receives the replicas' logs and the faults.
 	trace io.Writer
 }

@@ -416,7 +416,7 @@ func (f *faultInjector) followRecoveryAdvice(n *node, options *replica.RecoveryR
 				c.failf("lost receipt: recover offers to continue after position %s, expected at least %d", text, c.checker.lastReceiptPosition)
 			}
 			acceptance := &replica.RecoveryRequest{AcceptLossAfter: &position}
-			if !c.options.omitsEpochs {
+			if !c.options.hasFeatureLevel1 {
 				acceptance.Epoch, f.hasRequestedEpoch = &replica.Epoch{Number: 1}, true
 			}
 			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(n, acceptance) })

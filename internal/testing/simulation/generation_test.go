@@ -1,12 +1,9 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const tenYears = 10 * 365 * 24 * time.Hour
@@ -129,15 +126,4 @@ func TestEarlierRecoveryDoesNotOverrideALaterOne(t *testing.T) {
 			s.requireRecovery()
 		})
 	}
-}
-
-func TestFounderThatIsNamedAsLostKeepsNoRecordWithoutAReceipt(t *testing.T) {
-	runWithLeader(t, threeLedByB, func(s *transcript) {
-		s.recoverOnOppositeNodes(s.b, s.a)
-		var failure error
-		if s.b.getStatus().AppliedPosition > s.a.getStatus().AppliedPosition {
-			failure = errors.New("B has applied a record that the later recovery lacks")
-		}
-		testutil.ExpectFailure(t, "has applied a record", failure)
-	})
 }

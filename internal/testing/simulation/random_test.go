@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,6 +22,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and of the tests TestRandomFaultsWhile...")
 	seedCount = flag.Uint64("seed-count", 60, "number of seeds that each of those tests runs")
 	isTracing = flag.Bool("print-trace", false, "print faults and replica logs")
+	delayStep = flag.Duration("delay-step", 10*time.Millisecond, "interval between the delays of runAtEachJoinDelay")
 )
 
 // summary counts what a run exercised.
@@ -104,7 +104,7 @@ func runSeedAtBothFeatureLevels(seed uint64, configure func(*options)) (result s
 		return result, failure
 	}
 	_, failure = runSeed(seed, func(o *options) {
-		if o.omitsEpochs = true; configure != nil {
+		if o.hasFeatureLevel1 = true; configure != nil {
 			configure(o)
 		}
 	})
@@ -136,11 +136,11 @@ func runSeeds(first, count uint64, configure func(*options), visit func(seed uin
 func TestRandomFaults(t *testing.T) { requireNoViolation(t, nil) }
 
 func TestOppositeRecoveriesLeaveNoDivergedFounder(t *testing.T) {
-	var err error
-	if _, failure := runSeed(1988, nil); failure != "" {
-		err = errors.New(failure)
+	for _, hasFeatureLevel1 := range []bool{false, true} {
+		if _, failure := runSeed(1988, func(o *options) { o.hasFeatureLevel1 = hasFeatureLevel1 }); failure != "" {
+			t.Error(failure)
+		}
 	}
-	testutil.RequireNoError(t, err)
 }
 
 func TestRandomFaultsWhileReplicasJoin(t *testing.T) {
