@@ -16,6 +16,14 @@ that its node ran on a later disk stores that fact, which a restart used to eras
 
 **Cost.** After a reboot with a node gone, `recover` needs `--lost-node`. Write-ahead log records have one more flag, which e21c547 ignores.
 
-**Limit.** If every node answers, but old images and lost disks form a majority, no disk holds the receipt or any trace of it. The disks
-equal those of a run in which it was never issued. Only a consumer's head, given with `--head`, shows the difference
-(`TestRecoverRefusesWhenAnOldImageAndALostDiskFormAMajority`). Refusing would make every power loss with one damaged disk need an accepted loss, and save no receipt.
+**Limit.** If every node answers, but old images and lost disks form a majority, no design can detect the lost receipts from the nodes. Take two runs that are equal until A's disk has the content I and C stops:
+
+1. A loses power at I. B loses its disk. Only one disk of three has failed, and no receipt is lost.
+2. A and B issue a receipt. A reboots from I. B loses its disk.
+
+In both, A has I and no memory, B has nothing, and C has received nothing since. Every decision from those states is the same in both runs.
+So `recover` either continues in the second, or demands an accepted loss in the first. The latter would apply to every power loss with one damaged disk, would make that flag routine, and would save no receipt.
+
+The runs differ only if something outside A's and B's disks learns of each receipt before it is issued. Waiting for C, a witness or the object store ends appends when that one is down, unless it is one more voter,
+to whose majority the same argument applies. A counter in hardware that survives a restored image is a disk that is assumed never to fail. A copy that is made after the receipt narrows the interval and does not close it.
+The receipt's holder does know, so `recover` checks a consumer's `--head` (`TestOnlyAHeadShowsTheReceiptsOfAnOldImageAndALostDisk`, which replaces the expected failure `TestRecoverRefusesWhenAnOldImageAndALostDiskFormAMajority`).

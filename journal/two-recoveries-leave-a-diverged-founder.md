@@ -14,11 +14,10 @@ reconnected and resumed with node 3. Node 1 had applied another record at positi
 **Cost.** An optional field in the report, which nodes of earlier releases neither send nor check. It is not stored, so a peer's restart during a recovery
 with a lost node can need another `recover`.
 
-**Open.** The earlier founder can still keep a record without a receipt that the later recovery lacks (`TestFounderThatIsNamedAsLostKeepsNoRecordWithoutAReceipt`, expected to fail).
-It cannot delete that record, because it cannot tell it from the last copy of a receipt. Not applying it needs another join protocol, since a peer joins from a snapshot after the inherited entries.
-The later recovery's [epoch](decisions/recovery-epochs.md) makes its node quarantine the replica and rejoin (`TestFounderOfAnOverriddenRecoveryQuarantinesItsRecordsAndRejoins`).
+**A second cause.** The earlier founder could still keep a record without a receipt that the later recovery lacked. [Deferring its inherited entries](decisions/deferred-inherited-entries.md) fixed that, after the attempt below.
+Records that it had applied before, as from a backup, go to its quarantine (`TestFounderOfAnOverriddenRecoveryQuarantinesItsRecordsAndRejoins`).
 
-## Holding the inherited entries is no fix
+## Holding the inherited entries on the founder alone was no fix
 
 **Tried.** The founder emitted no batch from its first uncommitted inherited proposal on, until a majority of the replica set were voters or learners.
 That took about 25 lines in the apply pipeline, and changed no message or stored format. It was not kept.

@@ -192,7 +192,7 @@ func (r *Replica) startGeneration() {
 	}
 	r.membership = newFounderMembership(r.state)
 	r.pipeline.setDeferredMembership(r.membership)
-	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position)
+	r.config.Logger.Info("starting a generation", "generation", generation, "raft_id", r.state.id, "position", r.applied.Position, "defers_entries", r.state.originCommit != logVersion{})
 	r.disk.rewriteAndHold()
 	latest := r.reports.latest
 	r.reports.discardReports()
