@@ -40,9 +40,13 @@ Each delay runs with three seeds, two of which reboot every node in between (`-d
 
 The first replaces an expected failure of the same name, which compared two applied positions at one delay. It now requires one chain on all nodes, and B's return.
 
+Of seeds 1 to 5,000 of `TestRandomFaults`, 2592, 3405 and 4528 made no progress; 2592 did so before this change too, as did seed 956 of `TestRandomFaultsWhileReplicasJoin`. In each, a majority appeared to have lost data, and `recover`
+asked for `--lost-node` for a node with unapplied entries of another generation. The simulated operator followed only the advice to accept a loss. It now follows both, and must still lose no receipt.
+
 ## Costs and limits
 
 - A join with deferred entries takes at least one more heartbeat interval of 50 ms, and one query for each 2 MiB. Other joins are unchanged.
 - The membership and the write-ahead log have an optional field, so a recovery sets it only at feature level 2. Below that, a node that was named as lost must be emptied before it starts, as for epochs.
+- An old image of a founder more often has unapplied entries, so a recovery that must accept a loss more often needs that `--lost-node` too.
 - A joiner's records may be ones whose loss the operator accepted. The leader then applies its entries early, as it did before. Waiting could stall a shard that needs that joiner.
 - A founder's records from a backup, or from a majority whose other disks are lost, are already applied. If a later recovery accepts their loss, the node quarantines them.

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
 
@@ -403,6 +405,16 @@ func (f *faultInjector) recoverIfAdvised() {
 	f.followRecoveryAdvice(c.nodes[index], nil)
 }
 
+// parseSupersededNode returns the node whose unapplied entries of another generation refusal names. That
+// refusal occurs only where an accepted loss is needed too.
+func parseSupersededNode(refusal *entry.Error) (id replica.NodeID, isFound bool) {
+	if refusal == nil {
+		return 0, false
+	}
+	_, err := fmt.Sscanf(refusal.Message, "node nl-%d holds entries of another recovery", &id)
+	return id, err == nil
+}
+
 // followRecoveryAdvice runs recover on n, and then whatever a refusal names. Nodes that have yet to
 // join look like emptied ones, so it may have to accept a loss, which must include no receipt.
 func (f *faultInjector) followRecoveryAdvice(n *node, options *replica.RecoveryRequest) {
@@ -410,12 +422,16 @@ func (f *faultInjector) followRecoveryAdvice(n *node, options *replica.RecoveryR
 	n.recoverHere(options, func(result response) {
 		if result.bestNode != 0 {
 			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(c.getNode(result.bestNode), options) })
+		} else if id, isFound := parseSupersededNode(result.err); isFound {
+			acceptance := *cmp.Or(options, &replica.RecoveryRequest{})
+			acceptance.LostNodes = append(slices.Clip(acceptance.LostNodes), id)
+			c.schedule(time.Millisecond, func() { f.followRecoveryAdvice(n, &acceptance) })
 		} else if _, text, isFound := strings.Cut(fmt.Sprint(result.err), "--accept-loss-after nl="); isFound {
 			position, err := strconv.ParseUint(text, 10, 64)
 			if err != nil || position < c.checker.lastReceiptPosition {
 				c.failf("lost receipt: recover offers to continue after position %s, expected at least %d", text, c.checker.lastReceiptPosition)
 			}
-			acceptance := &replica.RecoveryRequest{AcceptLossAfter: &position}
+			acceptance := &replica.RecoveryRequest{AcceptLossAfter: &position, LostNodes: cmp.Or(options, &replica.RecoveryRequest{}).LostNodes}
 			if !c.options.hasFeatureLevel1 {
 				acceptance.Epoch, f.hasRequestedEpoch = &replica.Epoch{Number: 1}, true
 			}

@@ -25,7 +25,7 @@ func (s *transcript) recoverAndIsolateB(delay time.Duration) {
 	s.runFor(time.Second)
 	s.require(s.requireRecoverSuccess(s.b, acceptLossOfNodes(s.a)) == s.b, "B must be the founder")
 	s.runFor(delay)
-	s.require(delay < 390*time.Millisecond || s.b.getStatus().AcceptsAppends, "the longest delay must end after the join")
+	s.require(delay < 380*time.Millisecond || s.b.getStatus().AcceptsAppends, "the longest delay must end after the join")
 	s.network.isolateNode(s.b)
 }
 

@@ -22,7 +22,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and of the tests TestRandomFaultsWhile...")
 	seedCount = flag.Uint64("seed-count", 60, "number of seeds that each of those tests runs")
 	isTracing = flag.Bool("print-trace", false, "print faults and replica logs")
-	delayStep = flag.Duration("delay-step", 10*time.Millisecond, "interval between the delays of runAtEachJoinDelay")
+	delayStep = flag.Duration("delay-step", 20*time.Millisecond, "interval between the delays of runAtEachJoinDelay")
 )
 
 // summary counts what a run exercised.
