@@ -13,7 +13,7 @@ import (
 // Name and Version identify the view's snapshots.
 const (
 	Name    = "custody"
-	Version = 5
+	Version = 6
 )
 
 // These are the log times for which a row without an open hold is kept after its latest event.
@@ -67,6 +67,10 @@ func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byt
 func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParentEvent bool) {
 	if _, change := ParseHoldType(event.Type); change != 0 {
 		s.holds = applyHoldEvent(s.holds, event)
+		if event.FollowsRetention {
+			// A view that has removed the row starts with this phase.
+			s.phase = phasePresent
+		}
 	} else {
 		s.phase = parsePhase(event.Type)
 		s.updatePhaseTimes(event, parsed)

@@ -35,8 +35,6 @@ type index struct {
 	aliasCount         int
 	// keylessHoldCount is the number of rows that have an open hold and no key, and so may be unlisted aliases.
 	keylessHoldCount int
-	// replacedPins maps each key whose last removed row was pinned to that row's last position.
-	replacedPins map[entry.KeyHash]uint64
 	// history is nil until a query needs it.
 	history atomic.Pointer[historyIndex]
 	cache   historyCache
@@ -178,9 +176,6 @@ func (i *index) OnChange(change view.Change) {
 	if !hasKey && len(newState.holds) != 0 {
 		i.keylessHoldCount++
 	}
-	if hadKey && !hasKey {
-		i.recordRemovedPin(change.KeyHash, &oldState)
-	}
 	// A full list can drop a fact at once that counts after a withdrawal in an expired row.
 	mayDropFact := history != nil && history.shipments[change.KeyHash] != nil && newState.facts.getEvictedKinds() != 0
 	if hadKey == hasKey && oldState.mayBeParent == newState.mayBeParent && bytes.Equal(oldState.facts, newState.facts) && !mayDropFact {
@@ -207,7 +202,7 @@ func (i *index) OnChange(change view.Change) {
 		return
 	case hadKey && !hasKey:
 		history.recordRemoval(change, normalizedKey, oldState.facts)
-	case hasKey && len(change.OldState) != 0:
+	case hasKey && (len(change.OldState) != 0 || change.FirstPosition <= history.checkedPosition):
 		history.recordChange(change.KeyHash, addsParent || !hadKey || addsWithdrawnParent(oldState.facts, newState.facts))
 	}
 	if len(history.dirty)+len(history.concurrentChanges) > maxDirtyCount {

@@ -1,27 +1,12 @@
 package custody
 
-import (
-	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/view"
-)
+import "github.com/ridgeway-exchange/chainlog/view"
 
 // hasLateFinalEvent reports that the shipment was seen after the events with which it has left or ended, although the log has those last.
 // An erasure can only lower state.presentTime and raise state.finalTime, as view.Definition.IsPinned requires.
 func hasLateFinalEvent(encoded []byte) bool {
 	decoded, _ := decodeState(encoded)
-	return decoded.isPinned()
-}
-
-func (s *state) isPinned() bool { return s.phase != phasePresent && s.finalTime < s.presentTime }
-
-// recordRemovedPin lets a read at an earlier position tell a row that an event has replaced from one that had expired.
-func (i *index) recordRemovedPin(keyHash entry.KeyHash, removed *state) {
-	if delete(i.replacedPins, keyHash); removed.isPinned() {
-		if i.replacedPins == nil {
-			i.replacedPins = map[entry.KeyHash]uint64{}
-		}
-		i.replacedPins[keyHash] = removed.lastPosition
-	}
+	return decoded.phase != phasePresent && decoded.finalTime < decoded.presentTime
 }
 
 // updatePhaseTimes must follow the update of s.phase.

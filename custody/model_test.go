@@ -52,7 +52,7 @@ type delivery struct {
 	isDeclaration, isErased bool
 	// isExpired reports that the row with this event has left memory.
 	isExpired bool
-	// isPastRetention reports that a checkpoint has followed the end of that row's retention.
+	// isPastRetention reports that a checkpoint found the row past its retention while this was its last event.
 	isPastRetention bool
 	// lateTime is the eventTime of an event without an occurrence, or zero.
 	lateTime time.Time
@@ -262,9 +262,24 @@ func sortHolds(holds []Hold) {
 	slices.SortFunc(holds, func(a, b Hold) int { return cmp.Compare(a.Position, b.Position) })
 }
 
-// expireRow removes the row of key if it is past its retention, unless keepsLateUpload is set and its last departure or end precedes another event.
-func expireRow(deliveries []*delivery, key string, keepsLateUpload bool) {
-	row := slices.DeleteFunc(slices.Clone(deliveries), func(d *delivery) bool { return d.key != key || d.isExpired || !d.isPastRetention })
+// expireRow replays the checkpoints that found the row of key past its retention, without the events that are erased by now.
+func expireRow(deliveries []*delivery, key string) {
+	var row []*delivery
+	for _, last := range deliveries {
+		if last.key != key {
+			continue
+		}
+		if row = append(row, last); last.isPastRetention && !hasLateUpload(row) {
+			for _, d := range row {
+				d.isExpired = true
+			}
+			row = nil
+		}
+	}
+}
+
+// hasLateUpload reports whether the last departure or end of row precedes another event.
+func hasLateUpload(row []*delivery) bool {
 	var finalTime time.Time
 	hasLaterOtherType := false
 	for _, d := range slices.Backward(row) {
@@ -277,16 +292,14 @@ func expireRow(deliveries []*delivery, key string, keepsLateUpload bool) {
 		switch {
 		case strings.HasPrefix(d.eventType, "customs_"):
 		case d.eventType != "delivered" && d.eventType != "departing":
-			if hasLaterOtherType = true; keepsLateUpload && !d.isErased && eventTime.After(finalTime) {
-				return
+			if hasLaterOtherType = true; !d.isErased && eventTime.After(finalTime) {
+				return true
 			}
 		case !hasLaterOtherType && eventTime.After(finalTime):
 			finalTime = eventTime
 		}
 	}
-	for _, d := range row {
-		d.isExpired = true
-	}
+	return false
 }
 
 // isPastRetention reports whether the retention of the row of key has ended at now.
@@ -294,6 +307,9 @@ func (m *model) isPastRetention(key string, now time.Time) bool {
 	var lastTime time.Time
 	retentions := map[string]time.Duration{"delivered": day, "departing": 14 * day}
 	for _, d := range slices.Backward(m.deliveries) {
+		if d.key == key && d.isPastRetention {
+			return false
+		}
 		if d.key == key && lastTime.IsZero() {
 			lastTime = d.logTime
 		}

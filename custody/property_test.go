@@ -157,7 +157,6 @@ func (m *custodyMachine) appendEntry(t *rapid.T, deliveries []*delivery) {
 	writer := rapid.SampledFrom(m.writers).Draw(t, "writer")
 	var events []entry.Event
 	for _, d := range deliveries {
-		expireRow(m.deliveries, d.key, false)
 		events = append(events, writer.NewEvent(d.eventType, d.key, string(d.payload)))
 	}
 	template.position = writer.AppendEvents(events...)
@@ -240,7 +239,7 @@ func (m *custodyMachine) eraseDelivery(t *rapid.T) {
 	}
 	m.Log.Admin.EraseEvent(erased.key, erased.position, erased.index)
 	erased.isErased = true
-	expireRow(m.deliveries, erased.key, true)
+	expireRow(m.deliveries, erased.key)
 }
 
 func (m *custodyMachine) appendSnapshot(t *rapid.T) {
@@ -260,10 +259,13 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	reference := buildModel(m.deliveries)
 	for _, key := range modelKeys {
 		isPastRetention := reference.isPastRetention(key, convertTime(m.Log.GetClock()))
-		for _, d := range m.deliveries {
-			d.isPastRetention = d.isPastRetention || d.key == key && isPastRetention
+		for _, d := range slices.Backward(m.deliveries) {
+			if d.key == key {
+				d.isPastRetention = d.isPastRetention || isPastRetention
+				break
+			}
 		}
-		expireRow(m.deliveries, key, true)
+		expireRow(m.deliveries, key)
 	}
 	m.checkpoint = m.Log.AppendCheckpoint()
 	m.Publish()

@@ -137,14 +137,27 @@ func TestSecondLateUploadAfterTheRetentionKeepsTheRow(t *testing.T) {
 		c.requireHoldings("urn:warehouse", "barrel")
 		c.AdvanceClock(15 * day)
 	}
-	var err error
-	if keys := testutil.Must(ListHoldings(t.Context(), c.View, viewtest.Shard, "urn:warehouse", 0, 10)).Keys; len(keys) != 1 {
-		err = fmt.Errorf("the warehouse holds %d keys", len(keys))
-	}
-	testutil.ExpectFailure(t, "the warehouse holds 0 keys", err)
+	c.requireHoldings("urn:warehouse", "barrel")
+	c.appendEPCISAt(3, formatBarrelStep("shipping"))
+	c.AdvanceClock(15 * day)
+	c.requireNoShipment("barrel")
 }
 
-func TestEarlierPositionHasAPinnedRowThatAnEventReplaced(t *testing.T) {
+func TestRowThatRestartsAfterTheErasureOfItsPinKeepsItsHolder(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatHandOver("barrel", "urn:warehouse"))
+	pinPosition := c.Append("barrel", "storing", `{}`)
+	c.appendEPCISAt(2, formatBarrelStep("shipping"))
+	c.AdvanceClock(15 * day)
+	c.appendEPCISAt(3, formatBarrelStep("shipping"))
+	c.requireHoldings("urn:warehouse", "barrel")
+	c.EraseEvent("barrel", pinPosition, 0)
+	c.requireHoldings("urn:warehouse", "barrel")
+	c.AdvanceClock(15 * day)
+	c.requireNoShipment("barrel")
+}
+
+func TestEarlierPositionHasAPinnedRowThatAnEventContinued(t *testing.T) {
 	c := newTester(t)
 	c.appendEPCISAt(2, formatHandOver("barrel", "urn:warehouse"))
 	c.appendEPCISAt(1, formatBarrelStep("shipping"))

@@ -146,8 +146,6 @@ type rowSet struct {
 	searchedKeys []string
 	// keylessHoldLinks are the normalized keys that may have a hold in a row without a key.
 	keylessHoldLinks []string
-	// replacedSpellings are the keys of pinned rows that an event may have replaced after position.
-	replacedSpellings []string
 	// historySpellings are the keys of rows whose states in memory do not satisfy options.
 	historySpellings []string
 	cacheMisses      map[string]*cacheMiss
@@ -161,7 +159,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 	positions, err := v.ReadRows(ctx, view.Positions{s.shard: s.options.MinPosition}, func(reader *view.Reader) error {
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
 		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}
-		s.searchedKeys, s.keylessHoldLinks, s.replacedSpellings, s.cacheMisses = nil, nil, nil, map[string]*cacheMiss{}
+		s.searchedKeys, s.keylessHoldLinks, s.cacheMisses = nil, nil, map[string]*cacheMiss{}
 		return read(reader)
 	})
 	if err != nil {
@@ -174,14 +172,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 		return err
 	}
 	s.isFromHistory = true
-	err = s.readHistories(ctx, v, positions[s.shard])
-	for _, spelling := range s.replacedSpellings {
-		// An erasure may have unpinned the row instead.
-		if state := s.rows[spelling].State; hasLateFinalEvent(state) {
-			s.rows[spelling] = view.Row{Key: []byte(spelling), State: state}
-		}
-	}
-	return err
+	return s.readHistories(ctx, v, positions[s.shard])
 }
 
 // addUnlinkedChildren adds to childKeys the links of keys and of their ancestors, from their histories.
@@ -357,9 +348,6 @@ func (s *rowSet) addRow(reader *view.Reader, spelling string) {
 		keyIndex, keyHash := reader.GetPartialIndex(s.shard).(*index), entry.HashKey(reader.GetShardID(s.shard), []byte(spelling))
 		// Merger.AddRows reports a state that does not decode.
 		switch decoded, _ := decodeState(row.State); {
-		case row.FirstPosition > position && keyIndex.replacedPins[keyHash] != 0 && keyIndex.replacedPins[keyHash] <= position:
-			row, needsHistory = view.Row{}, true
-			s.replacedSpellings = append(s.replacedSpellings, spelling)
 		case row.FirstPosition > position:
 			row = view.Row{}
 		case decoded.lastPosition > position:

@@ -42,7 +42,8 @@ type Definition struct {
 	// event, a start need not wait for the history of a key that an erasure has removed from the snapshot.
 	MinRetention time.Duration
 	// IsPinned, if set, keeps a row past the result of GetRetention, for a reason in its payloads. Erasing an event must never
-	// turn its result from false to true. Once the retention has ended, the key's next event starts a new row all the same.
+	// turn its result from false to true. A view that lacks those payloads starts a new row at an event with FollowsRetention, so
+	// from there GetRetention must ignore earlier events, and omitting them must not turn IsPinned to true.
 	IsPinned func(state []byte) bool
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index
@@ -76,6 +77,8 @@ type Event struct {
 	Issuers []entry.Issuer
 	// IsErased reports that Key and Payload are gone. See Definition.ReduceErased.
 	IsErased bool
+	// FollowsRetention reports that the row has outlasted its retention by Timestamp. See Definition.IsPinned.
+	FollowsRetention bool
 }
 
 // Index is a secondary index or an aggregate over one shard's rows. It is rebuilt
@@ -102,6 +105,8 @@ type Change struct {
 	// instead of Key holds no pointer for the garbage collector to follow.
 	KeyHash            entry.KeyHash
 	OldState, NewState []byte
+	// FirstPosition is that of the row with NewState. The erasure of a pin can add a row whose first event is old.
+	FirstPosition uint64
 }
 
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)

@@ -89,7 +89,7 @@ type rowRebuild struct {
 	// stubs is the table's tracker, or an empty one for a rebuild in the background.
 	stubs *stubTracker
 	// base, if not nil, is the result for the start of the history, which this rebuild continues.
-	base *snapshot.Row
+	base *rowRebuild
 	// position and targets are those of the tombstone being applied, or else the table's position and nil.
 	position uint64
 	targets  []entry.Target
@@ -103,6 +103,8 @@ type rowRebuild struct {
 	onUnavailable func(error)
 
 	row snapshot.Row
+	// wholeHistory is nil unless row has restarted. It has the permanent fields of a row that has not.
+	wholeHistory *snapshot.Row
 	// laterStubs maps the stubs that the history's tombstones do not explain to the positions that they cite.
 	laterStubs map[eventAddress]uint64
 }
@@ -122,13 +124,13 @@ func (r *rowRebuild) trackLaterStubs() {
 func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
 	from := r.expected.FirstPosition
 	if r.base != nil {
-		from = r.base.LastPosition + 1
+		from = r.base.getVerifiedRow().LastPosition + 1
 	}
 	return r.table.source.ReadHistory(ctx, r.expected.KeyHash, from, r.lastPosition, func(history viewsource.History) error {
 		// A tombstone follows its targets. If the replica sent a body that one of
 		// them erases, a second pass omits it; the history is never buffered.
 		for range 2 {
-			isComplete, err := r.reduceHistory(history)
+			isComplete, err := r.reduceHistory(ctx, history)
 			if err != nil {
 				return err
 			}
@@ -141,15 +143,21 @@ func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
 }
 
 // reduceHistory computes r.row, and reports whether its state omits all erased events.
-func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool, err error) {
+func (r *rowRebuild) reduceHistory(ctx context.Context, history viewsource.History) (isComplete bool, err error) {
 	builder := rowBuilder{definition: r.table.definition}
 	r.row = snapshot.Row{KeyHash: r.expected.KeyHash, FirstPosition: r.expected.FirstPosition}
-	if r.base != nil {
-		r.row = *r.base
+	if r.wholeHistory = nil; r.base != nil {
+		if r.row = r.base.row; r.base.wholeHistory != nil {
+			copied := *r.base.wholeHistory
+			r.wholeHistory = &copied
+		}
 	}
 	r.laterStubs = map[eventAddress]uint64{}
 	var found []eventAddress
 	for record, err := range history {
+		if err == nil && slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return event.KeyHash == r.row.KeyHash }) {
+			err = r.restartExpiredRow(ctx, record)
+		}
 		if err != nil {
 			if r.onUnavailable != nil && !entry.GetCode(err).IsIntegrityFailure() {
 				r.onUnavailable(err)
@@ -157,13 +165,13 @@ func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool,
 			return false, err
 		}
 		if record.Entry.Kind == entry.KindTombstone {
-			found = append(found, builder.addTombstone(&r.row, record.Position, record.Entry.Tombstone.Targets)...)
+			found = append(found, r.addTombstone(&builder, record.Position, record.Entry.Tombstone.Targets)...)
 		} else {
 			r.reduceEvents(&builder, record)
 		}
 	}
-	builder.addTombstone(&r.row, r.position, r.targets)
-	if r.row.HistoryHash != r.expected.HistoryHash {
+	r.addTombstone(&builder, r.position, r.targets)
+	if r.getVerifiedRow().HistoryHash != r.expected.HistoryHash {
 		return false, r.newMismatchError()
 	}
 	isComplete = true
@@ -178,6 +186,13 @@ func (r *rowRebuild) reduceHistory(history viewsource.History) (isComplete bool,
 	return isComplete, nil
 }
 
+func (r *rowRebuild) addTombstone(builder *rowBuilder, position uint64, targets []entry.Target) []eventAddress {
+	if r.wholeHistory != nil {
+		builder.addTombstone(&r.row, position, targets)
+	}
+	return builder.addTombstone(r.getVerifiedRow(), position, targets)
+}
+
 func (r *rowRebuild) reduceEvents(builder *rowBuilder, record *client.Record) {
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
@@ -187,6 +202,9 @@ func (r *rowRebuild) reduceEvents(builder *rowBuilder, record *client.Record) {
 		address := eventAddress{event.KeyHash, record.Position, index}
 		if event.ErasedBy != 0 {
 			r.laterStubs[address] = event.ErasedBy
+		}
+		if r.wholeHistory != nil {
+			builder.addEvent(r.wholeHistory, record, index, false)
 		}
 		builder.addEvent(&r.row, record, index, event.ErasedBy == 0 && !r.erased[address] && !r.stubs.isOmitted(address))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -154,7 +155,7 @@ func (s *shardView) groupKeysByBound(ctx context.Context, rows map[string]Row, m
 	}
 	// The last bound stays separate: that of keys without a row can be many checkpoints after the others.
 	bounds := slices.Sorted(maps.Keys(searches))[:len(searches)-1]
-	times, err := s.getCheckpointTimes(ctx, bounds)
+	times, err := getCheckpointTimes(ctx, s.source, bounds)
 	if err != nil {
 		return nil, err
 	}
@@ -172,8 +173,8 @@ func (s *shardView) groupKeysByBound(ctx context.Context, rows map[string]Row, m
 
 // getCheckpointTimes returns, for each of the ascending positions, the timestamp of the latest
 // checkpoint from positions[0] up to it, or 0 if there is none. Replicas evict no checkpoint.
-func (s *shardView) getCheckpointTimes(ctx context.Context, positions []uint64) ([]int64, error) {
-	checkpoints, err := s.source.FindPositions(ctx, entry.KindCheckpoint, positions[0], positions[len(positions)-1])
+func getCheckpointTimes(ctx context.Context, source viewsource.Source, positions []uint64) ([]int64, error) {
+	checkpoints, err := source.FindPositions(ctx, entry.KindCheckpoint, positions[0], positions[len(positions)-1])
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +188,7 @@ func (s *shardView) getCheckpointTimes(ctx context.Context, positions []uint64) 
 	if latestCheckpoints = slices.Compact(latestCheckpoints); len(latestCheckpoints) == 0 {
 		return times, nil
 	}
-	records, err := s.source.GetRecords(ctx, latestCheckpoints)
+	records, err := source.GetRecords(ctx, latestCheckpoints)
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,18 @@
 package view
 
 import (
+	"cmp"
+	"context"
 	"math"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
 // A view that replays a compacted log may lack the payload that pinned a row, and so removes that row at its deadline. Other views converge
-// with it: after the deadline, the key's next event replaces the row, and the tombstone that unpins it removes it.
+// with it at the tombstone: their rebuild removes the row, or restarts it at the first event after that deadline. That event has
+// already moved the row to the page of a new one.
 
 // getPinMask returns the bit of a row's Expiry that holds the result of IsPinned, or 0. The other bits
 // are the deadline, which no erasure changes. A stub keeps both.
@@ -33,19 +37,47 @@ func (d *Definition) isPastDeadline(row *snapshot.Row, expiredThrough int64) boo
 	return row.Expiry != 0 && row.Expiry&^d.getPinMask() <= convertToUnixSeconds(expiredThrough)
 }
 
-// getContinuedRow reads the row that the next event of keyHash continues. It removes one that only its pin has kept.
-func (t *table) getContinuedRow(keyHash entry.KeyHash, row *snapshot.Row) (found bool) {
-	if found = t.store.GetRow(keyHash, row); found && t.definition.isPastDeadline(row, t.expiredThrough) {
-		t.store.StageDeletion(keyHash)
-		t.endRebuild(keyHash)
-		return false
+func (d *Definition) hasPin(row *snapshot.Row) bool { return row.Expiry&d.getPinMask() != 0 }
+
+// getContinuedRow reads the row that the next event of keyHash continues. If only its pin has kept
+// the row, isMoved is set, and the next StageRow adds it to another page.
+func (t *table) getContinuedRow(keyHash entry.KeyHash, row *snapshot.Row) (found, isMoved bool) {
+	if found = t.store.GetRow(keyHash, row); !found || !t.definition.isPastDeadline(row, t.expiredThrough) {
+		return found, false
 	}
-	return found
+	t.store.StageDeletion(keyHash)
+	if !t.definition.hasPin(row) {
+		t.endRebuild(keyHash)
+		return false, false
+	}
+	return true, true
 }
+
+// restartExpiredRow starts a new r.row at record if, without the erased events, a checkpoint before record removes the current one.
+func (r *rowRebuild) restartExpiredRow(ctx context.Context, record *client.Record) error {
+	if r.table.definition.IsPinned == nil || !r.isExpired(record.Timestamp) {
+		return nil
+	}
+	times, err := getCheckpointTimes(ctx, r.table.source, []uint64{r.row.FirstPosition, record.Position})
+	if err != nil || !r.isExpired(times[1]) {
+		return err
+	}
+	if r.wholeHistory == nil {
+		// As a stub, it gets only the permanent fields of later events.
+		stub := r.row
+		stub.Key, stub.State, stub.ErasedBy = nil, nil, r.position
+		r.wholeHistory = &stub
+	}
+	r.row = snapshot.Row{KeyHash: r.row.KeyHash, FirstPosition: record.Position}
+	return nil
+}
+
+// getVerifiedRow returns the row whose HistoryHash covers all records that r has reduced.
+func (r *rowRebuild) getVerifiedRow() *snapshot.Row { return cmp.Or(r.wholeHistory, &r.row) }
 
 // isExpired reports whether the checkpoint with the timestamp expiredThrough would have removed the rebuilt row.
 func (r *rowRebuild) isExpired(expiredThrough int64) bool {
-	return r.row.Expiry&r.table.definition.getPinMask() == 0 && r.table.definition.isPastDeadline(&r.row, expiredThrough)
+	return !r.table.definition.hasPin(&r.row) && r.table.definition.isPastDeadline(&r.row, expiredThrough)
 }
 
 // restagePendingPins changes the page version of each pending row that is past its deadline. Its rebuild

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -96,4 +98,73 @@ func TestAttestersAgreeIfADeadlinePassesDuringARebuild(t *testing.T) {
 			t.Errorf("RestoredFrom = %d, expected %d", restored.getStatus().RestoredFrom, checkpoint)
 		}
 	})
+}
+
+// requireCreations checks that ListCreationsAfter lists each row once.
+func requireCreations(t *testing.T, v *testView) {
+	t.Helper()
+	shardName := v.getStatus().Shard
+	rowCount, listedCount := testutil.Must(v.ComputeDigest(t.Context(), shardName, 0)).RowCount, 0
+	testutil.Must(v.ReadAt(t.Context(), Positions{shardName: 0}, func(reader *Reader) error {
+		for creations := reader.ListCreationsAfter(shardName, 0); len(creations) != 0; {
+			listedCount += len(creations)
+			creations = reader.ListCreationsAfter(shardName, creations[len(creations)-1].Position)
+		}
+		return nil
+	}))
+	if listedCount != int(rowCount) {
+		t.Errorf("ListCreationsAfter listed %d rows, expected %d", listedCount, rowCount)
+	}
+}
+
+func TestViewsAgreeOnRowsThatContinuePastTheirDeadlines(t *testing.T) {
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+			f.definition = newPinningDefinition()
+			source := &blockedHistorySource{Source: f.newAttesterSource("delayed"), unblocked: make(chan struct{})}
+			delayed, other := f.openView(source, Options{Attest: true}), f.openView(f.newAttesterSource("other"), Options{Attest: true})
+			var eventKeys []string
+			var positions []uint64
+			for stepIndex := range 60 {
+				key := fmt.Sprint("k", random.IntN(3))
+				switch choice := random.IntN(8); {
+				case stepIndex == 15 && seed%4 == 0:
+					// Later events belong to the next page.
+					for range eventsPerPage/entry.MaxEvents + 1 {
+						f.admin.AppendEvents(slices.Repeat([]entry.Event{entry.NewEvent("plain", []byte("filler"), nil)}, entry.MaxEvents)...)
+						f.admin.EraseKey("filler")
+					}
+				case stepIndex == 25:
+					f.appendSnapshot(delayed, other)
+				case choice < 2:
+					if f.Log.AdvanceClock(2 * day); random.IntN(4) != 0 {
+						f.Log.AppendCheckpoint()
+					}
+				case choice < 5 && stepIndex > 25:
+					index := random.IntN(len(positions))
+					f.admin.EraseEvent(eventKeys[index], positions[index], 0)
+				default:
+					eventKeys, positions = append(eventKeys, key), append(positions, f.admin.AppendEvent("plain", key, []string{"pin", "a", "b"}[random.IntN(3)]))
+				}
+				other.getAtHead(key)
+				delayed.getAtHead("other")
+			}
+			earlier, replayed := f.openView(f.Source, Options{}), f.openView(f.newAttesterSource("replayed"), Options{Attest: true, MinAttestationCount: 4})
+			replayed.getAtHead("other")
+			// A restore needs equal manifests, and so equal pages, from both attesters.
+			checkpoint := f.appendSnapshot(other, replayed)
+			restored := f.openView(f.Source, Options{})
+			close(source.unblocked)
+			for index, v := range []*testView{other, delayed, earlier, replayed, restored} {
+				if v.computeDigestAtHead() != other.computeDigestAtHead() {
+					t.Errorf("view %d has another digest with seed %d", index, seed)
+				}
+				requireCreations(t, v)
+			}
+			if actual := restored.getStatus().RestoredFrom; actual != checkpoint {
+				t.Errorf("RestoredFrom = %d with seed %d, expected %d", actual, seed, checkpoint)
+			}
+		})
+	}
 }

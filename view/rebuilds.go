@@ -31,6 +31,8 @@ type pendingRow struct {
 	expected  snapshot.Row
 	tail      []client.Record
 	tailBytes int
+	// movePosition is that of the latest event that continued the row past its deadline. Only a step can restart the row there.
+	movePosition uint64
 	// step is the next fetch.
 	step *rowRebuild
 	// ctx ends when the rebuild is obsolete.
@@ -132,7 +134,7 @@ func (t *table) bufferEvents(record *client.Record) {
 			// The tombstone that the stub cites restarts or removes the row.
 			q.stopRow(pending)
 		case pending.expected.LastPosition == record.Position, len(pending.tail) != 0 && pending.tail[len(pending.tail)-1].Position == record.Position:
-		case q.tailBytes < maxTailBytes:
+		case q.tailBytes < maxTailBytes && pending.movePosition != record.Position:
 			copied, sizeBytes := copyKeyEvents(record, event.KeyHash)
 			pending.tail, pending.tailBytes, q.tailBytes = append(pending.tail, copied), pending.tailBytes+sizeBytes, q.tailBytes+sizeBytes
 		default:
@@ -203,9 +205,10 @@ func (t *table) finishStep(pending *pendingRow) {
 		if t.rebuilds.citing[position] = append(t.rebuilds.citing[position], pending); position <= t.position {
 			t.resumeCitingRebuilds(position)
 		}
-	case step.row.HistoryHash != pending.expected.HistoryHash:
+	case step.getVerifiedRow().HistoryHash != pending.expected.HistoryHash:
+		step.base = nil
 		pending.step = &rowRebuild{
-			table: t, stubs: step.stubs, position: step.position, base: &step.row,
+			table: t, stubs: step.stubs, position: step.position, base: step,
 			lastPosition: pending.expected.LastPosition, expected: pending.expected, erased: step.erased,
 		}
 		t.enqueueRebuilds(pending)

@@ -50,6 +50,7 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 		b.event = Event{
 			Type: source.Type, Position: record.Position, Index: index, Timestamp: time.UnixMicro(record.Timestamp).UTC(),
 			Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers, IsErased: !hasBody,
+			FollowsRetention: b.definition.isPastDeadline(row, record.Timestamp),
 		}
 		if hasBody {
 			row.Key, b.event.Key, b.event.Payload = source.Key, source.Key, source.Payload

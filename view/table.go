@@ -139,7 +139,8 @@ func (t *table) applyEvents(record *client.Record) {
 	page, row := uint32(t.eventCount/eventsPerPage), &t.row
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
-		if !t.getContinuedRow(event.KeyHash, row) {
+		found, isMoved := t.getContinuedRow(event.KeyHash, row)
+		if !found {
 			*row = snapshot.Row{KeyHash: event.KeyHash, FirstPosition: record.Position}
 		} else if row.IsStub() && t.definition.GetRetention != nil {
 			t.changedStubs[event.KeyHash] = true
@@ -150,6 +151,9 @@ func (t *table) applyEvents(record *client.Record) {
 		// A stubbed row has no state to continue from. Its tombstone removes or rebuilds it.
 		t.builder.addEvent(row, record, index, event.ErasedBy == 0 && !row.IsStub())
 		t.store.StageRow(row, page)
+		if isMoved && t.rebuilds.rows[event.KeyHash] != nil {
+			t.rebuilds.rows[event.KeyHash].movePosition = record.Position
+		}
 	}
 	if len(t.rebuilds.rows) != 0 {
 		t.bufferEvents(record)
@@ -232,7 +236,7 @@ func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
 	if (hasLostKey || oldRow.FirstPosition != newRow.FirstPosition) && len(oldRow.State) != 0 && len(newRow.State) != 0 {
 		// All of the row's events are erased, or the key lost its row and got another since the last commit.
 		t.index.OnChange(Change{Key: oldRow.Key, KeyHash: oldRow.KeyHash, OldState: oldRow.State})
-		t.index.OnChange(Change{Key: newRow.Key, KeyHash: newRow.KeyHash, NewState: newRow.State})
+		t.index.OnChange(Change{Key: newRow.Key, KeyHash: newRow.KeyHash, NewState: newRow.State, FirstPosition: newRow.FirstPosition})
 		return
 	}
 	if bytes.Equal(oldRow.State, newRow.State) && (len(oldRow.Key) == len(newRow.Key) || len(newRow.State) == 0) {
@@ -242,5 +246,5 @@ func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
 	if len(newRow.State) == 0 {
 		present = oldRow
 	}
-	t.index.OnChange(Change{Key: present.Key, KeyHash: present.KeyHash, OldState: oldRow.State, NewState: newRow.State})
+	t.index.OnChange(Change{Key: present.Key, KeyHash: present.KeyHash, OldState: oldRow.State, NewState: newRow.State, FirstPosition: newRow.FirstPosition})
 }

@@ -15,16 +15,31 @@ If it removed other rows than a running view did, their snapshots would differ f
 | An entry records each expiry | Exact, but a node would have to run the custody rules. |
 | A pin that erasure can only remove | Chosen. |
 
-The deadline still follows from types and log times. Past it, a pinned row stays, but the next event starts a new row, and a tombstone that unpins it removes it.
+The deadline still follows from types and log times. Past it, a pinned row stays, and a tombstone that unpins it removes it.
 So a view that never saw the pinning payload has the same rows from that tombstone on, and it serves none before.
 
 The pin is the lowest bit of the row's expiry, so stubs keep it and no format changes. That rounds deadlines up to even seconds, only for definitions with `IsPinned`.
 
-## Open
+## Events after the deadline
 
-The new row does not know the receipt's time. So a second late departure, after the first one's deadline, still expires it (`TestSecondLateUploadAfterTheRetentionKeepsTheRow`). Only the recorded expiry fixes that.
+At first the next event started a new row, which did not know the receipt's time, so a second late departure expired it (`TestSecondLateUploadAfterTheRetentionKeepsTheRow`).
+The guess that only a recorded expiry could fix that was wrong.
+
+| Option | Result |
+|---|---|
+| The new row inherits the receipt's time | A tombstone matches a row only from its first position, so snapshots would keep erased content. |
+| It inherits only the pin | A real departure could not end it, and any earlier event's erasure would have to. |
+| Pin every departure that is uploaded a day late | A backfill of departures would stay in memory. |
+| The pinned row continues | Chosen. |
+
+A view without the pinning payload starts a new row at that event, in that event's page. So a continued row moves to that page, and keeps its first position and history hash.
+The rebuild after a tombstone verifies the whole history, and restarts the row wherever a checkpoint would now have removed it. It reads checkpoints only for an event that follows an unpinned row's deadline.
+Both kinds of row must get equal deadlines, so a hold or release after the deadline resets the phase.
+
+Pages no longer partition first positions, so each keeps their bounds for `ListCreationsAfter`. The index's list of replaced rows is gone. Rows differ from those of version 5, hence version 6.
 
 ## Tests
 
-The custody model has late departures and pins, and compares tailing, replaying and restored views. It found that a read at an earlier position took a replaced row for an expired one; the index now remembers those.
+The custody model has late departures and pins, and compares tailing, replaying and restored views.
 `TestViewsAgreeAfterTheErasureOfAPin` covers a snapshot during the rebuild.
+`TestViewsAgreeOnRowsThatContinuePastTheirDeadlines` compares the digests and pages of five views after random pins, deadlines and erasures.

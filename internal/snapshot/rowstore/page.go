@@ -13,7 +13,9 @@ type page struct {
 	version uint64
 	// minExpiry is a lower bound of the members' expiry times.
 	minExpiry uint32
-	members   []member
+	// minCreation and maxCreation enclose the FirstPosition of every member.
+	minCreation, maxCreation uint64
+	members                  []member
 }
 
 // member refers to a row by fingerprint, which stays valid when the record moves.

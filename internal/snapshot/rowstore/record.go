@@ -39,6 +39,10 @@ func (r record) getPage() uint32           { return littleEndian.Uint32(r[pageOf
 func (r record) getExpiry() uint32         { return littleEndian.Uint32(r[expiryOffset:]) }
 func (r record) getMemberIndex() int       { return int(littleEndian.Uint16(r[memberIndexOffset:])) }
 
+func (r record) getFirstPosition() uint64 {
+	return littleEndian.Uint64(r[firstPositionOffset:]) & positionMask
+}
+
 func (r record) setMemberIndex(index int) {
 	littleEndian.PutUint16(r[memberIndexOffset:], uint16(index))
 }
@@ -48,7 +52,7 @@ func (r record) decodeRow(row *snapshot.Row) {
 	*row = snapshot.Row{
 		KeyHash:       r.getKeyHash(),
 		HistoryHash:   entry.Hash(r[historyHashOffset:]),
-		FirstPosition: littleEndian.Uint64(r[firstPositionOffset:]) & positionMask,
+		FirstPosition: r.getFirstPosition(),
 		LastPosition:  littleEndian.Uint64(r[lastPositionOffset:]) & positionMask,
 		Expiry:        r.getExpiry(),
 		SkippedCount:  littleEndian.Uint32(r[skippedCountOffset:]),

@@ -164,6 +164,7 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	s.savePreimage(number, row.KeyHash, oldRecord)
 	p := s.pages[number]
 	p.version = s.commitCount
+	p.addCreation(row.FirstPosition)
 	if row.Expiry != oldRecord.getExpiry() {
 		p.setExpiry(memberIndex, row.Expiry)
 	}
@@ -185,6 +186,7 @@ func (s *Store) linkRecord(f fingerprint, added location) {
 	r.setMemberIndex(memberIndex)
 	s.changeTable(f, func(t *table) { t.insertSlot(packSlot(f, added)) })
 	p.setExpiry(memberIndex, r.getExpiry())
+	p.addCreation(r.getFirstPosition())
 	p.version = s.commitCount
 	s.rowCount++
 }
