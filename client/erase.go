@@ -127,7 +127,11 @@ func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, po
 		return nil, entry.Errorf(entry.CodeNotFound, "the %s entry at position %d has %d events, so there is no index %d",
 			record.Entry.Kind, position, len(record.Entry.Events), index)
 	}
-	return c.planTombstones(ctx, shard, removable, []entry.Target{{KeyHash: record.Entry.Events[index].KeyHash, Position: position, Index: index}})
+	shardID, err := c.GetShardID(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return c.planTombstones(ctx, shard, removable, ListEventTargets(shardID, &record, index, record.Entry.Events[index].Key))
 }
 
 func (c *Client) planTombstones(ctx context.Context, shard entry.ShardName, removable RemovableHolds, targets []entry.Target) ([]entry.Entry, error) {

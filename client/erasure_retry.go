@@ -67,7 +67,10 @@ func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.
 		return []TombstoneResult{{result, partSize}}
 	}
 	if shouldBisect {
-		partSize = (partSize + 1) / 2
+		// An even size keeps the two results of ListEventTargets in one tombstone.
+		if partSize = (partSize + 1) / 2; hasHoldReference(tombstone.Targets) {
+			partSize += partSize % 2
+		}
 	}
 	for targets := range slices.Chunk(tombstone.Targets, partSize) {
 		part := entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets, Condition: tombstone.Condition}}

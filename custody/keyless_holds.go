@@ -11,10 +11,23 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-// A row whose events are all erased has no key, so a view cannot tell that it is an unlisted spelling of a shipment. The replicas' postings can.
+// A row whose events are all erased has no key, so a view cannot tell that it is an unlisted spelling of a shipment.
+// The tombstone of a hold records that. For one without such a reference, only the replicas' postings do.
 
-// addKeylessHolds adds the open holds of such rows to the row of each of links. It bisects links, since few have any posting.
+// addKeylessHolds adds the open holds of such rows to the row of each of links.
 func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View, links []string) error {
+	if len(links) == 0 {
+		return nil
+	}
+	references, err := v.GetClient().FindHoldReferences(ctx, s.shard, links)
+	if err != nil {
+		return err
+	}
+	return s.searchKeylessHolds(ctx, v, links, references)
+}
+
+// searchKeylessHolds bisects links, since few have any posting or reference.
+func (s *rowSet) searchKeylessHolds(ctx context.Context, v *view.View, links []string, references map[string][]entry.Target) error {
 	var positions []uint64
 	if len(links) <= proof.MaxSelectorKeys {
 		for part, err := range v.GetClient().FindUnlistedPositions(ctx, s.shard, links, client.Query{To: s.position}) {
@@ -23,17 +36,25 @@ func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View, links []stri
 			}
 			positions = append(positions, part...)
 		}
+		for _, link := range links {
+			for _, reference := range references[link] {
+				if reference.Position <= s.position {
+					positions = append(positions, reference.Position)
+				}
+			}
+		}
 		if len(positions) == 0 {
 			return nil
 		}
 	}
 	if middle := len(links) / 2; middle != 0 {
-		if err := s.addKeylessHolds(ctx, v, links[:middle]); err != nil {
+		if err := s.searchKeylessHolds(ctx, v, links[:middle], references); err != nil {
 			return err
 		}
-		return s.addKeylessHolds(ctx, v, links[middle:])
+		return s.searchKeylessHolds(ctx, v, links[middle:], references)
 	}
-	holds, err := s.findKeylessHolds(ctx, v, links[0], positions)
+	slices.Sort(positions)
+	holds, err := s.findKeylessHolds(ctx, v, links[0], slices.Compact(positions), references[links[0]])
 	if err != nil || len(holds) == 0 {
 		return err
 	}
@@ -46,7 +67,7 @@ func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View, links []stri
 }
 
 // findKeylessHolds returns the holds of link that were opened at positions, and that a row without a key still has.
-func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string, positions []uint64) (holds []Hold, _ error) {
+func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string, positions []uint64, references []entry.Target) (holds []Hold, _ error) {
 	var grants client.GrantCache
 	logClient := v.GetClient()
 	for record, err := range grants.DescribeRecords(ctx, logClient, s.shard, logClient.StreamRecords(ctx, s.shard, positions)) {
@@ -63,7 +84,8 @@ func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string
 			}
 			hold := Hold{Name: name, Position: record.Position, Time: convertTime(record.Timestamp), Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers}
 			isOpen, err := s.isOpenInKeylessRow(ctx, v, event.KeyHash, &hold)
-			if isOpen && event.IsStub() {
+			isReferenced := slices.ContainsFunc(references, func(target entry.Target) bool { return target.Position == record.Position && target.Index == index })
+			if isOpen && event.IsStub() && !isReferenced {
 				isOpen, err = logClient.IsErasedHoldOf(ctx, s.shard, link, &record, index)
 			}
 			if err != nil {

@@ -67,3 +67,10 @@ func HashUnlistedHold(canonicalKey string, keyHash entry.KeyHash) entry.KeyHash 
 	sum := codec.HashTagged("chainlog unlisted hold\x00", append(keyHash[:], canonicalKey...))
 	return entry.KeyHash(sum[:])
 }
+
+// HashHoldReference returns the key hash of a tombstone's target that erases nothing, and records that the hold
+// at its position and index had an unlisted spelling of canonicalKey. No key has that hash.
+func HashHoldReference(shardID entry.Hash, canonicalKey string) entry.KeyHash {
+	sum := codec.HashTagged("chainlog hold reference\x00", append(shardID[:], canonicalKey...))
+	return entry.KeyHash(sum[:])
+}

@@ -41,9 +41,8 @@ func (app *application) printErasurePlan(plan erasure.Plan) {
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
 func (app *application) printErasureResults(plan erasure.Plan, results []client.TombstoneResult, tally *resultTally) {
 	for _, result := range results {
-		targetCount := min(len(plan.Matches), result.TargetCount)
-		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.Matches[:targetCount], plan.Copies}
-		plan.Matches, plan.Copies = plan.Matches[targetCount:], nil
+		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.TakeMatches(result.TargetCount), plan.Copies}
+		plan.Copies = nil
 		app.printResult(line, "%s", line.resultLine)
 		tally.add(result.Result)
 	}

@@ -36,4 +36,17 @@ A posting names only an entry, so a hold also gets one under its link and key ha
 
 **Limit.** If a replica builds its index after the erasure, the log has only the stub's type, a salted commitment and the hash of the spelling. Hosts and queries cannot be enumerated,
 so two logs with holds on different shipments look alike. The same holds within an entry for an index of c66c6c6, which has only the entry's posting.
-No design recovers that for erasures that have happened. Later erasures could record the link in the log, so that it survives the loss of a majority's indexes; see README's known issues.
+No design recovers that for erasures that have happened.
+
+## The tombstone records the link
+
+Postings are derived, so `get` lost such a hold once a majority had rebuilt their indexes (`TestEventsUnderAnotherHostsDigitalLink`).
+
+| Option | Result |
+|---|---|
+| Append the hold again under the canonical key | An eraser may not append holds, and the hold would change its author. |
+| A new field of tombstones | A new signed format, which feature level 1 cannot use. |
+| A second target, under a hash of the canonical key | Chosen. It covers nothing, every release accepts and indexes it, and it is saved with the erasure or not at all. |
+
+It reveals what a stub under the canonical key would. A key with `erase` can forge one, which shows another keyless row's open hold on a shipment and lifts none.
+Postings still serve tombstones without a reference. Whoever knows the spelling can add one by erasing the event again.

@@ -1,7 +1,6 @@
 package commands
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -59,16 +58,28 @@ func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
 	requireHold(link, false)
 	requireHold("https://id.gs1.org"+otherPath, true)
 
+	// The previous release's tombstones have no reference, so the postings decide.
+	const unreferencedKey, unreferencedLink = "https://brand.example/01/09521234000013/21/B", "https://id.gs1.org/01/09521234000013/21/B"
+	unreferenced := entry.Target{
+		KeyHash:  entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm")), []byte(unreferencedKey)),
+		Position: cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(unreferencedKey), nil)),
+	}
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", entry.NewTombstones([]entry.Target{unreferenced})...)[0].Err)
+	requireHold(unreferencedLink, true)
+
 	eraseEntry(appendEvent("customs_hold"))
 	cluster.MustRun("", "compact", "nl/rtm")
 	cluster.Nodes[0].Stop()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "index")))
 	cluster.MustStart(cluster.Nodes[0])
-	var holdErr error
-	if !getShipment().State.CustomsHold {
-		holdErr = errors.New("get omits the hold after a rebuild of the index")
-	}
-	testutil.ExpectFailure(t, "get omits the hold after a rebuild of the index", holdErr)
+	requireHold(link, true)
+	requireHold("https://id.gs1.org"+otherPath, true)
+
+	// A second erasure that names the stored key adds the missing reference.
+	cluster.MustRun(fmt.Sprintf(`{"position":%d,"index":0,"key":%q}`, unreferenced.Position, unreferencedKey), "erase", "nl/rtm", "--from-file", "-")
+	requireHold(unreferencedLink, true)
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_release", []byte(link), nil))
+	requireHold(link, false)
 }
 
 func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {

@@ -49,6 +49,10 @@ func matchEvents(ctx context.Context, logClient *client.Client, shard entry.Shar
 	if err != nil {
 		return Plan{}, err
 	}
+	shardID, err := logClient.GetShardID(ctx, shard)
+	if err != nil {
+		return Plan{}, err
+	}
 	eventsByPosition := map[uint64][]jsonlines.Reference{}
 	for _, event := range events {
 		if event.Position == 0 || event.Position > s.lastPosition {
@@ -67,11 +71,15 @@ func matchEvents(ctx context.Context, logClient *client.Client, shard entry.Shar
 				return Plan{}, err
 			}
 			if _, isListed := s.matchIndexes[target]; !isListed {
-				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, Match{target: target})
+				key := cmp.Or(string(record.Entry.Events[target.Index].Key), event.Key)
+				match := Match{target: target, holdReferences: client.ListEventTargets(shardID, &record, target.Index, []byte(key))[1:]}
+				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, match)
 			}
 		}
 	}
 	err = s.scanPositions(ctx, positions)
+	// At even indexes, no pair of targets spans two tombstones.
+	slices.SortStableFunc(s.matches, func(a, b Match) int { return len(b.holdReferences) - len(a.holdReferences) })
 	return s.buildPlan(), err
 }
 

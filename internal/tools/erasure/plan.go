@@ -28,6 +28,8 @@ type Match struct {
 	ChangesPacking bool `json:"changes_packing,omitempty"`
 	target         entry.Target
 	id             spellingID
+	// holdReferences has the result of client.ListEventTargets that follows target, if any.
+	holdReferences []entry.Target
 	// mayAffectHolds reports that client.MayAffectHolds is true of a covered event.
 	mayAffectHolds bool
 }
@@ -44,7 +46,7 @@ type Plan struct {
 	Shard entry.ShardName
 	// Targets is empty if no key matches.
 	Targets []entry.Target
-	// Matches is parallel to Targets, unless SearchErr or Request.CoversUnmatchedKeys is set.
+	// Matches is in the order of Targets, unless SearchErr or Request.CoversUnmatchedKeys is set.
 	Matches []Match
 	Copies  []Copy
 	Holds   []client.ErasedHold
@@ -57,6 +59,16 @@ type Plan struct {
 	Tombstones []entry.Entry
 	// containerShards were searched for the holds of containers.
 	containerShards []entry.ShardName
+}
+
+// TakeMatches removes and returns the matches of the next targetCount targets.
+func (p *Plan) TakeMatches(targetCount int) (taken []Match) {
+	matchCount := 0
+	for ; targetCount > 0 && matchCount < len(p.Matches); matchCount++ {
+		targetCount -= 1 + len(p.Matches[matchCount].holdReferences)
+	}
+	taken, p.Matches = p.Matches[:matchCount], p.Matches[matchCount:]
+	return taken
 }
 
 // ListUnmatchedKeys returns the keys that are known to have no event, in any spelling, in plans.

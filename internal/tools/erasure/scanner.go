@@ -102,9 +102,9 @@ func (s *scanner) findMatch(event entry.Target) *Match {
 }
 
 func (s *scanner) buildPlan() Plan {
-	plan := Plan{Targets: make([]entry.Target, len(s.matches)), Matches: s.matches, Copies: s.copies, searchedPosition: s.lastPosition}
+	plan := Plan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Copies: s.copies, searchedPosition: s.lastPosition}
 	for index := range s.matches {
-		plan.Targets[index] = s.matches[index].target
+		plan.Targets = append(append(plan.Targets, s.matches[index].target), s.matches[index].holdReferences...)
 	}
 	return plan
 }
