@@ -112,7 +112,7 @@ func requireCreations(t *testing.T, v *testView) {
 		}
 		return nil
 	}))
-	if listedCount != int(rowCount) {
+	if listedCount != rowCount {
 		t.Errorf("ListCreationsAfter listed %d rows, expected %d", listedCount, rowCount)
 	}
 }
