@@ -14,7 +14,8 @@ import (
 type Store interface {
 	// GetRecords returns the records at a prefix of positions that is not empty.
 	GetRecords(positions []uint64, maxBytes int) ([]entry.Record, error)
-	// FindSequence returns the position of the entry with a sequence number, or 0.
+	// FindSequence returns the position of the entry with a sequence number, or 0. It may return that of a later
+	// entry of the stream instead, if no revocation or rotation is at or between the two.
 	FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error)
 	// FindKind returns the first limit positions in [from, to] of the accepted entries of kind.
 	FindKind(kind entry.Kind, from, to uint64, limit int) ([]uint64, error)

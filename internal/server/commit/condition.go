@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -99,7 +100,18 @@ func (q *Queue) observeErasureConditions(attempts []*attempt) []*attempt {
 	})
 }
 
+// ErrLookupPending means that Target.FindLastEvents has requested a part of the index from the object store.
+var ErrLookupPending = errors.New("the index of the key's old events is being fetched")
+
+// lookupRetryDelay is the retry hint of an entry that is refused with ErrLookupPending.
+const lookupRetryDelay = 50 * time.Millisecond
+
 func (q *Queue) newLookupError(cause error) *entry.Error {
+	if errors.Is(cause, ErrLookupPending) {
+		err := entry.Errorf(entry.CodeOverloaded, "shard %s cannot check the condition yet: %v; retry after %s", q.name, cause, lookupRetryDelay)
+		err.RetryAfter = lookupRetryDelay
+		return err
+	}
 	return entry.Errorf(entry.CodeNotReady, "this replica of shard %s cannot look up the key's latest event: %v; use another replica", q.name, cause)
 }
 
@@ -125,6 +137,10 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	}
 	spellingErr := q.shard.CheckSpellings(entry.GenesisPosition)
 	positions, size, err := q.shard.FindLastEvents(keyHashes, entry.GenesisPosition)
+	if err != nil && len(conditional) > 1 {
+		// The failure may concern only the keys whose index is in the object store.
+		return slices.DeleteFunc(attempts, func(pending *attempt) bool { return len(q.observeConditions([]*attempt{pending})) == 0 })
+	}
 	if err != nil {
 		attempts = slices.DeleteFunc(attempts, (*attempt).hasAppendCondition)
 		refuseAll(conditional, q.newLookupError(err))

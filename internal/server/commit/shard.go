@@ -38,6 +38,7 @@ type Target interface {
 	// through Queue.CompleteBatch or Queue.Complete.
 	Submit(submissions []replica.Submission)
 	// FindLastEvents returns the position of each key's latest event, or 0, in positions from to size, which is the last applied one.
+	// It does not wait for the object store, but fails with ErrLookupPending.
 	FindLastEvents(keyHashes []entry.KeyHash, from uint64) (positions []uint64, size uint64, err error)
 	// CheckSpellings fails with CodeNotReady if a lookup of unlisted spellings, from position from on, may be incomplete.
 	CheckSpellings(from uint64) error

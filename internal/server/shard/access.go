@@ -196,5 +196,5 @@ func (s *appliedStore) FindKind(kind entry.Kind, from, to uint64, limit int) ([]
 
 // FindSequence implements writerstate.Store.
 func (s *appliedStore) FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error) {
-	return s.waitForStore().FindSequence(grant, stream, sequence)
+	return s.waitForStore().EstimateSequence(grant, stream, sequence)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/commit"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -93,8 +94,10 @@ func (t *commitTarget) FindLastEvents(keyHashes []entry.KeyHash, from uint64) (p
 	if from > size {
 		return make([]uint64, len(keyHashes)), size, nil
 	}
-	if positions, err = t.store.FindLastEvents(keyHashes, from, size); errors.Is(err, storage.ErrNotStored) {
+	if positions, err = t.store.PollLastEvents(keyHashes, from, size); errors.Is(err, storage.ErrNotStored) {
 		t.lacksHistory.Notify()
+	} else if errors.Is(err, storage.ErrFetching) {
+		err = commit.ErrLookupPending
 	}
 	return positions, size, err
 }

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -74,8 +76,8 @@ func (t compactionTarget) CompactStore(ctx context.Context) error {
 		return err
 	}
 	_, err := t.store.Compact(ctx)
-	if err == nil {
-		err = t.env.CompactCopies(ctx, t.name, t.store)
+	if err == nil || errors.Is(err, storage.ErrObjectStore) {
+		err = errors.Join(err, t.env.CompactCopies(ctx, t.name, t.store))
 	}
 	t.ReportError(err)
 	return err

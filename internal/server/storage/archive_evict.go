@@ -163,6 +163,12 @@ func (l *recordLog) removeEvictedFiles() error {
 		if err == nil && first <= position && slices.Contains(segmentSuffixes, path.Ext(name)) {
 			segmentNames = append(segmentNames, l.getSegment(first).name)
 		}
+		// Earlier releases cached the directory of every segment.
+		if err == nil && path.Ext(name) == directorySuffix {
+			if err := l.files.RemoveAll(l.directory + "/" + name); err != nil {
+				return err
+			}
+		}
 	}
 	return l.evictThrough(position, slices.Compact(segmentNames)...)
 }

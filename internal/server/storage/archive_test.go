@@ -145,7 +145,7 @@ func TestLyingStoreCausesNoWrongAnswerAndNoLoss(t *testing.T) {
 				f.bucket.objects[objectName] = content
 				// Without its copy of the directory, the replica reads every part of the object.
 				reader := f.replicas[1]
-				testutil.RequireNoError(t, reader.fileSystem.RemoveAll(testDirectory+"/"+reader.log.getSegment(1).name+directorySuffix))
+				testutil.RequireNoError(t, reader.fileSystem.RemoveAll(testDirectory+"/"+reader.log.getDirectoryName(1)))
 				f.restartReplica(1)
 				f.checkReads(f.replicas[1], Range{1, 64})
 				f.bucket.objects[objectName] = original
@@ -344,7 +344,7 @@ func TestEvictedRecordAndItsProofTakeOneRequest(t *testing.T) {
 		t.Errorf("two records took %d requests, expected 2", count)
 	}
 	replica := f.replicas[0]
-	writeFile(replica.fileSystem, testDirectory+"/"+replica.log.getSegment(1).name+directorySuffix, []byte("damaged"))
+	writeFile(replica.fileSystem, testDirectory+"/"+replica.log.getDirectoryName(1), []byte("damaged"))
 	if count := proveRecords(); count <= 2 {
 		t.Errorf("two records took %d requests with a damaged directory file, expected more than 2", count)
 	}

@@ -77,7 +77,7 @@ func (l *recordLog) loadUnappliedTombstones(erasures *erasureSet, position uint6
 // hasCoveredBody reports whether a compaction with erasures would change a local segment.
 func (l *recordLog) hasCoveredBody(erasures *erasureSet) (hasBody bool, _ error) {
 	c := compaction{log: l, erasures: erasures, maxTombstone: erasures.getLastPosition()}
-	candidates, err := c.findCandidates(erasures.tombstones, c.maxTombstone)
+	candidates, err := c.findCandidates(erasures.tombstones, Range{max(l.base, l.evictedPosition.Load()) + 1, c.maxTombstone})
 	for number := range candidates {
 		positions := l.listCandidatePositions(number, candidates[number].offsets)
 		for len(positions) > 0 && !l.isEvicted(positions[0]) && !hasBody && err == nil {

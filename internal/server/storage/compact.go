@@ -64,7 +64,18 @@ func (l *recordLog) eraseBodies(ctx context.Context, erasures *erasureSet, maxTo
 	}
 	l.releaseWrittenChunks(0)
 	c := compaction{l, erasures, maxTombstone, stats}
-	candidates, err := c.findCandidates(tombstones, last)
+	// A failure of the object store, which has the index of old records, must not delay the erasure of local ones.
+	storedPosition := l.index.GetStoredPosition()
+	localErr := c.eraseRange(ctx, tombstones, Range{max(l.base, storedPosition) + 1, last})
+	if storedPosition == 0 || localErr != nil && !isDamage(localErr) {
+		return localErr
+	}
+	return cmp.Or(localErr, c.eraseRange(ctx, tombstones, Range{1, min(storedPosition, last)}))
+}
+
+func (c *compaction) eraseRange(ctx context.Context, tombstones []pendingTombstone, positions Range) error {
+	l := c.log
+	candidates, err := c.findCandidates(tombstones, positions)
 	if err != nil {
 		return err
 	}
@@ -85,8 +96,8 @@ type segmentCandidates struct {
 	firstTombstone uint64
 }
 
-// findCandidates returns the records up to last that tombstones may cover, by segment number.
-func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) (map[uint64]segmentCandidates, error) {
+// findCandidates returns the records in positions that tombstones may cover, by segment number.
+func (c *compaction) findCandidates(tombstones []pendingTombstone, positions Range) (map[uint64]segmentCandidates, error) {
 	l := c.log
 	candidates := map[uint64]segmentCandidates{}
 	addCandidate := func(position, tombstonePosition uint64) {
@@ -101,7 +112,7 @@ func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) 
 		for _, target := range tombstone.targets {
 			if target.Position == 0 {
 				firstTombstones[makeKeyTerm(target.KeyHash)] = tombstone.position
-			} else if target.Position > l.base && target.Position <= last {
+			} else if target.Position >= positions.From && target.Position <= positions.To {
 				addCandidate(target.Position, tombstone.position)
 			}
 		}
@@ -114,7 +125,7 @@ func (c *compaction) findCandidates(tombstones []pendingTombstone, last uint64) 
 	}
 	for _, table := range []index.Table{index.TableKey, index.TableRejectedKey} {
 		err := l.queryIndex(func() error {
-			return l.index.Visit(table, terms, l.base+1, last, func(posting index.Posting) bool {
+			return l.index.Visit(table, terms, positions.From, positions.To, func(posting index.Posting) bool {
 				if !isTombstone[posting.Position] {
 					addCandidate(posting.Position, firstTombstones[posting.Term])
 				}

@@ -12,14 +12,28 @@ import (
 // ErrIndexing reports that a lookup needs the index, which is being rebuilt.
 var ErrIndexing = errors.New("the index is being rebuilt")
 
+// ErrFetching reports that a lookup has requested a part of the index from the object store. Repeat it shortly.
+var ErrFetching = index.ErrFetching
+
 // FindLastEvents returns, for each of keyHashes, the highest position in [from, to] of an accepted
-// event with that key, erased or not, or 0. It reads only the local index, and does not wait for its rebuild.
+// event with that key, erased or not, or 0. It reads only the index, and does not wait for its rebuild.
 func (s *ShardStore) FindLastEvents(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+	return s.findLastEvents((*index.Index).FindLast, keyHashes, from, to)
+}
+
+// PollLastEvents is FindLastEvents that does not wait for the object store either. It fails with ErrFetching instead.
+func (s *ShardStore) PollLastEvents(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+	return s.findLastEvents((*index.Index).PollLast, keyHashes, from, to)
+}
+
+type lastPositionFinder func(_ *index.Index, _ index.Table, terms []index.Term, from, to uint64) ([]uint64, error)
+
+func (s *ShardStore) findLastEvents(findLast lastPositionFinder, keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
 	return useLog(s, func(log *recordLog) ([]uint64, error) {
 		if err := log.checkHolds(from, to); err != nil {
 			return nil, err
 		}
-		positions, err := log.findLastEvents(keyHashes, from, to)
+		positions, err := log.findLastEvents(findLast, keyHashes, from, to)
 		if errors.Is(err, index.ErrIncomplete) {
 			log.startIndexRebuild()
 			return nil, ErrIndexing
@@ -53,16 +67,16 @@ func (l *recordLog) checkHolds(from, to uint64) error {
 	return nil
 }
 
-func (l *recordLog) findLastEvents(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+func (l *recordLog) findLastEvents(findLast lastPositionFinder, keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
 	terms := make([]index.Term, len(keyHashes))
 	for i, keyHash := range keyHashes {
 		terms[i] = makeKeyTerm(keyHash)
 	}
 	slices.SortFunc(terms, index.Term.Compare)
 	terms = slices.Compact(terms)
-	found, err := l.index.FindLast(index.TableKey, terms, from, to)
+	found, err := findLast(l.index, index.TableKey, terms, from, to)
 	if err == nil {
-		err = l.skipTombstones(terms, found, from, to)
+		err = l.skipTombstones(findLast, terms, found, from, to)
 	}
 	if err == nil {
 		err = l.index.VisitSupplement(terms, from, to, func(termIndex int, position uint64) bool {
@@ -79,7 +93,7 @@ func (l *recordLog) findLastEvents(keyHashes []entry.KeyHash, from, to uint64) (
 }
 
 // skipTombstones moves each of positions back until it is no tombstone. index.TableKey also lists their targets.
-func (l *recordLog) skipTombstones(terms []index.Term, positions []uint64, from, to uint64) error {
+func (l *recordLog) skipTombstones(findLast lastPositionFinder, terms []index.Term, positions []uint64, from, to uint64) error {
 	tombstoneTerm := makeKindTerm(entry.KindTombstone)
 	lastTombstone, err := l.findLastPosition(index.TableKind, tombstoneTerm, from, to)
 	for i := 0; i < len(terms) && err == nil; i++ {
@@ -88,7 +102,9 @@ func (l *recordLog) skipTombstones(terms []index.Term, positions []uint64, from,
 			if tombstone, err = l.findLastPosition(index.TableKind, tombstoneTerm, positions[i], positions[i]); tombstone == 0 {
 				break
 			}
-			positions[i], err = l.findLastPosition(index.TableKey, terms[i], from, tombstone-1)
+			var earlier []uint64
+			earlier, err = findLast(l.index, index.TableKey, terms[i:i+1], from, tombstone-1)
+			positions[i] = earlier[0]
 		}
 	}
 	return err

@@ -150,6 +150,8 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 		return nil, err
 	}
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
+	l.index.SetStore(l.lifetime, store.getDerivedStore(shardDirectory, shardID))
+	l.objects.unpinnedPosition = l.index.GetStoredPosition()
 	installBacklog, err := l.readBacklog(&state, state.Position)
 	if err != nil {
 		return nil, errors.Join(err, l.close())

@@ -124,6 +124,9 @@ func (l *recordLog) catchUpIndex() error {
 		err := l.indexRecords(indexedPosition+1, last)
 		if err == nil && last < position {
 			err = errors.Join(l.prepareTree(last), l.index.Sync())
+			if l.isEvicted(last) {
+				offloader{l}.offloadRebuiltIndex()
+			}
 		}
 		// On a full disk the postings stay in memory.
 		if err != nil && !errors.Is(err, index.ErrIncomplete) && !errors.Is(err, ErrNoSpace) {
@@ -145,28 +148,32 @@ func (l *recordLog) startIndexRebuild() {
 }
 
 func (l *recordLog) indexRecords(from, to uint64) error {
-	var postings index.Postings
 	for ; from <= to; from = l.getSegment(from).last + 1 {
 		if err := l.restoreReference(l.getSegment(from)); err != nil {
 			return err
 		}
 		isIndexed, err := l.indexEvictedSegment(from)
 		if err == nil && !isIndexed {
-			err = l.scanRecords(from, min(to, l.getSegment(from).last), func(records []Record) error {
-				postings.Reset()
-				for i := range records {
-					addPostings(&postings, &records[i])
-					l.addUnlistedPostings(&postings, &records[i])
-				}
-				l.index.Add(records[0].Position, records[len(records)-1].Position, &postings)
-				return nil
-			})
+			err = l.addScannedPostings(l.index, from, min(to, l.getSegment(from).last))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *recordLog) addScannedPostings(target *index.Index, from, to uint64) error {
+	var postings index.Postings
+	return l.scanRecords(from, to, func(records []Record) error {
+		postings.Reset()
+		for i := range records {
+			addPostings(&postings, &records[i])
+			l.addUnlistedPostings(&postings, &records[i])
+		}
+		target.Add(records[0].Position, records[len(records)-1].Position, &postings)
+		return nil
+	})
 }
 
 // findPositions returns the first limit positions in [from, to] that have term in table.

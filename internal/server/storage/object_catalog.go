@@ -2,8 +2,6 @@ package storage
 
 import (
 	"encoding/binary"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,6 +68,8 @@ type objectCatalog struct {
 	// adoptedPosition is logState.AdoptedPosition, and localBytes the size of the sealed local segments.
 	adoptedPosition atomic.Uint64
 	localBytes      atomic.Int64
+	// Only ShardStore.Offload uses these. They end the segments that unpinOldTiles and groupReferences have handled.
+	unpinnedPosition, groupedPosition uint64
 	// rewrites has its own lock, which is taken last.
 	rewrites *rewrites.Schedule
 
@@ -154,8 +154,8 @@ func (c *objectCatalog) setLoaded(first uint64, stored *Reference) {
 
 // readReference returns nil if the file is missing or damaged. The Archiver then finds the object again.
 func (f *logFiles) readReference(source segment) (*Reference, error) {
-	payload, err := readEnvelope(f.files, source.name+referenceSuffix, magicReference)
-	if err != nil && !IsCorruption(err) && !errors.Is(err, fs.ErrNotExist) {
+	payload, err := f.readReferenceBytes(source)
+	if err != nil && !IsCorruption(err) {
 		return nil, err
 	}
 	if stored, _ := DecodeReference(payload); stored.First == source.first {
@@ -187,7 +187,7 @@ func (l *recordLog) updateReference(source segment, update func(*Reference) *Ref
 	}
 	next := update(previous)
 	if next != nil && (previous == nil || *next != *previous) {
-		if err := replaceEnvelope(l.files, source.name+referenceSuffix, magicReference, next.Encode()); err != nil {
+		if err := l.writeReference(source, next); err != nil {
 			return nil, err
 		}
 	}

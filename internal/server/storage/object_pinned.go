@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
 
 const (
@@ -37,9 +38,12 @@ func (f *logFiles) getPinnedName(position uint64) string {
 	return fmt.Sprintf("%s%s/%016d", f.getSegment(position).name, pinnedSuffix, (position-1)/TileWidth)
 }
 
-// pinRecords writes the pinned records of source that are not written yet.
+// pinRecords writes the pinned records of source that are not written yet. A start from an old checkpoint
+// needs the store anyway, so where the index is in stored runs, a tile with only checkpoints and attestations
+// keeps no file: the index has those records, without the chain hashes for their proofs.
 func (l *recordLog) pinRecords(source segment) error {
-	positionsByTile := map[uint64][]uint64{}
+	positionsByTile, needsFile := map[uint64][]uint64{}, map[uint64]bool{}
+	isOld := source.last <= l.index.GetStoredPosition()
 	for _, kind := range pinnedKinds {
 		found, err := l.findPositions(index.TableKind, makeKindTerm(kind), source.first, source.last, math.MaxInt)
 		if err != nil {
@@ -47,14 +51,65 @@ func (l *recordLog) pinRecords(source segment) error {
 		}
 		for _, position := range found {
 			positionsByTile[(position-1)/TileWidth] = append(positionsByTile[(position-1)/TileWidth], position)
+			if !isOld || kind != entry.KindCheckpoint && kind != entry.KindAttest {
+				needsFile[(position-1)/TileWidth] = true
+			}
 		}
 	}
 	for _, tile := range slices.Sorted(maps.Keys(positionsByTile)) {
-		if err := l.pinTile(Range{max(tile*TileWidth, source.first), min((tile+1)*TileWidth, source.last)}, positionsByTile[tile]); err != nil {
+		var err error
+		if needsFile[tile] {
+			err = l.pinTile(Range{max(tile*TileWidth, source.first), min((tile+1)*TileWidth, source.last)}, positionsByTile[tile])
+		} else {
+			err = offloader{l}.pinInIndex(positionsByTile[tile])
+		}
+		if err != nil {
 			return err
 		}
 	}
+	if len(positionsByTile) > 0 && len(needsFile) == 0 {
+		return l.files.RemoveAll(source.name + pinnedSuffix)
+	}
 	return nil
+}
+
+// pinInIndex moves the records at positions, which are in one tile, to the index.
+func (o offloader) pinInIndex(positions []uint64) error {
+	for _, position := range positions {
+		if o.log.index.GetRecord(position) != nil {
+			continue
+		}
+		var encoded []byte
+		err := o.log.scanRecords(position, position, func(read []Record) error {
+			encoded = entry.AppendRecord(slices.Clone(read[0].ChainHash[:]), read[0].Record)
+			return nil
+		})
+		if err == nil {
+			err = o.log.index.PutRecord(position, encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	name := o.log.getPinnedName(positions[0])
+	defer o.log.store.objectCache.pinned.Remove(name)
+	return o.log.files.RemoveAll(name)
+}
+
+// findInIndex returns the record that pinInIndex has moved, or nil.
+func (o offloader) findInIndex(position uint64) []sealed.Record {
+	if position > o.log.index.GetStoredPosition() {
+		return nil
+	}
+	encoded := o.log.index.GetRecord(position)
+	if encoded == nil {
+		return nil
+	}
+	var record sealed.Record
+	reader := codec.NewReader(encoded)
+	reader.ReadInto(record.ChainHash[:])
+	record.Record = entry.Record{Position: position, Timestamp: reader.ReadInt64(), Data: reader.ReadBytes()}
+	return []sealed.Record{record}
 }
 
 // pinTile writes the records at positions, which are in one tile, with the chain hashes of hashed.

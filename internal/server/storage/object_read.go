@@ -34,6 +34,8 @@ const (
 	fetchBudgetTimeout = 10 * time.Second
 
 	directorySuffix = ".directory"
+	// directoryFileCount bounds the directories that a log keeps in files.
+	directoryFileCount = 32
 )
 
 // ErrObjectStore means that the object store did not return what it should hold. Nothing local is damaged.
@@ -161,6 +163,11 @@ func (l *recordLog) fetchBlocksForReader(name sealed.Name, blocks []sealed.Block
 	return l.fetchBlocks(l.lifetime, name, blocks)
 }
 
+// getDirectoryName returns the file that may cache the directory of the segment from position first.
+func (f *logFiles) getDirectoryName(first uint64) string {
+	return fmt.Sprintf("%s/cache-%02d%s", f.directory, first>>f.segmentHeight%directoryFileCount, directorySuffix)
+}
+
 // findLocalDirectory returns an object's directory from memory or from its file, or nil.
 func (l *recordLog) findLocalDirectory(object Object) *sealed.Directory {
 	directory, isCached := l.store.objectCache.directories.Get(object)
@@ -171,7 +178,7 @@ func (l *recordLog) findLocalDirectory(object Object) *sealed.Directory {
 		return nil
 	}
 	data := make([]byte, object.DirectoryBytes)
-	if readOrZero(l.files, l.getSegment(object.First).name+directorySuffix, data, 0) == nil {
+	if readOrZero(l.files, l.getDirectoryName(object.First), data, 0) == nil {
 		if directory, _ = l.decodeDirectory(data, &object); directory != nil {
 			l.store.objectCache.directories.Add(object, directory)
 		}
@@ -197,7 +204,7 @@ func (l *recordLog) getDirectory(object Object) (*sealed.Directory, error) {
 	l.objects.writeMutex.Lock()
 	defer l.objects.writeMutex.Unlock()
 	if l.lifetime.Err() == nil {
-		if file, err := createFile(l.files, l.getSegment(object.First).name+directorySuffix); err == nil {
+		if file, err := createFile(l.files, l.getDirectoryName(object.First)); err == nil {
 			_, _ = file.WriteAt(data, 0)
 			_ = file.Close()
 		}
@@ -235,6 +242,9 @@ func (l *recordLog) readEvicted(from, to uint64, needsErasure bool) ([]sealed.Re
 	pinned := l.getPinned(from)
 	if record, isPinned := pinned.records[from]; isPinned {
 		return []sealed.Record{{Record: record, ChainHash: pinned.chainHashes[from]}}, nil
+	}
+	if records := (offloader{l}).findInIndex(from); records != nil {
+		return records, nil
 	}
 	read := func() (*Reference, []sealed.Record, error) {
 		l.fileMutex.RUnlock()

@@ -125,22 +125,33 @@ func (l *recordLog) checkObjectStubs(name sealed.Name, records []sealed.Record, 
 
 // findVerdicts reports for each of records, which are consecutive, whether the index has it as accepted.
 func (l *recordLog) findVerdicts(records []sealed.Record) (isAccepted []bool, _ error) {
-	terms := map[index.Table][]index.Term{}
+	terms, resetCount := map[index.Table][]index.Term{}, l.store.indexes.GetResetCount()
+	first, isAccepted, storedPosition := records[0].Position, make([]bool, len(records)), l.index.GetStoredPosition()
+	recordTerms := make([]index.Term, len(records))
 	for i := range records {
 		if header, err := entry.DecodeHeader(records[i].Data); err == nil {
 			table, term := makeAcceptanceTerm(&header)
+			if table == index.TableSequence && records[i].Position <= storedPosition {
+				table, term, isAccepted[i] = index.TableKind, index.UnsequencedTerm, true
+			}
+			recordTerms[i] = term
 			terms[table] = append(terms[table], term)
 		}
 	}
-	first, isAccepted := records[0].Position, make([]bool, len(records))
 	for table := range terms {
 		postings, err := l.findPostings(table, terms[table], first, records[len(records)-1].Position)
 		if err != nil {
 			return nil, err
 		}
 		for _, posting := range postings {
-			isAccepted[posting.Position-first] = true
+			if i := posting.Position - first; posting.Term == recordTerms[i] {
+				isAccepted[i] = posting.Term != index.UnsequencedTerm
+			}
 		}
+	}
+	// A reset of the index has removed the postings of index.UnsequencedTerm.
+	if l.store.indexes.GetResetCount() != resetCount {
+		return l.findVerdicts(records)
 	}
 	return isAccepted, nil
 }

@@ -119,11 +119,15 @@ func (s *ShardStore) ReadTile(level int, tileIndex uint64, width int) ([]entry.H
 func (s *ShardStore) FindSequence(grant uint64, stream uint8, sequence uint64) (uint64, error) {
 	return useLog(s, func(log *recordLog) (uint64, error) {
 		position, err := log.findSequence(grant, stream, sequence)
-		if err == nil && position == 0 && grant < log.base {
-			err = fmt.Errorf("sequence %d of grant %d, stream %d may precede position %d: %w", sequence, grant, stream, log.base+1, ErrNotStored)
-		}
-		return position, err
+		return position, log.checkSequenceResult(position, err, grant, stream, sequence)
 	})
+}
+
+func (f *logFiles) checkSequenceResult(position uint64, err error, grant uint64, stream uint8, sequence uint64) error {
+	if err == nil && position == 0 && grant < f.base {
+		return fmt.Errorf("sequence %d of grant %d, stream %d may precede position %d: %w", sequence, grant, stream, f.base+1, ErrNotStored)
+	}
+	return err
 }
 
 // FindKey returns the first limit positions in [from, to] of accepted entries

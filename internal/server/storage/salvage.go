@@ -136,6 +136,9 @@ func (s *ShardStore) findOldestLog() (logState, error) {
 			return oldest, err
 		}
 		referenced := listFirstPositions(names, referenceSuffix)
+		for _, first := range listFirstPositions(names, referenceGroupSuffix) {
+			referenced = append(referenced, first, first+(1<<referenceGroupHeight-1)<<oldest.SegmentHeight)
+		}
 		if positions.From == 0 && len(referenced) > 0 {
 			positions.From = slices.Max(referenced) + 1<<oldest.SegmentHeight
 			positions.To = positions.From - 1

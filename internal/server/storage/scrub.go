@@ -280,6 +280,10 @@ func (s *ShardStore) Scrub(ctx context.Context, positions Range) (Damage, error)
 	if err := log.index.Scrub(ctx, log.throttle); err != nil && !errors.Is(err, index.ErrIncomplete) {
 		return damage, err
 	}
+	// As in scrubObjects, an outage only postpones this check.
+	if err := log.index.ScrubStoredRuns(ctx, log.throttle); err != nil && !errors.Is(err, index.ErrIncomplete) && !errors.Is(err, ErrObjectStore) {
+		return damage, err
+	}
 	if damage.IsEmpty() {
 		if _, err := useLog(s, func(log *recordLog) (struct{}, error) { return struct{}{}, log.catchUpIndex() }); err != nil {
 			return damage, err

@@ -75,6 +75,8 @@ type Store struct {
 	lock               io.Closer
 	maintenanceLimiter *rate.Limiter
 	objectCache        objectCache
+	// mayOffload is set by the first ShardStore.Offload.
+	mayOffload atomic.Bool
 	// rewriteBytes is the space that the rewrites in progress have claimed.
 	rewriteBytes atomic.Int64
 	// directWriter is shared, so that at most one write of records precedes the write-ahead log's in the device's queue.

@@ -42,6 +42,7 @@ type Database struct {
 	fileSystem *spaceWaitingFileSystem
 	directory  string
 	logger     *slog.Logger
+	blocks     *blockCache
 
 	indexes sync.Map // the set of open *Index
 	damaged atomic.Bool
@@ -58,7 +59,7 @@ type Database struct {
 
 // Open opens or creates the database in directory.
 func Open(fileSystem vfs.FS, directory string, monitor *fileutil.WriteMonitor, logger *slog.Logger) (*Database, error) {
-	d := &Database{fileSystem: newSpaceWaitingFileSystem(fileSystem, monitor), directory: directory, logger: logger}
+	d := &Database{fileSystem: newSpaceWaitingFileSystem(fileSystem, monitor), directory: directory, logger: logger, blocks: newBlockCache()}
 	err := d.runUntilDiskFull(func() error {
 		err := d.openPebble(!d.hasSpaceToOpen())
 		if err != nil {
@@ -172,6 +173,13 @@ func (d *Database) reset(generation uint64) error {
 	return ErrIncomplete
 }
 
+// GetResetCount returns how often damage has emptied every Index.
+func (d *Database) GetResetCount() uint64 {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.generation
+}
+
 func (d *Database) setFailure(cause error) error {
 	err := fmt.Errorf("%w: index database %s: %s", ErrFailed, d.directory, cause.Error())
 	d.failure.CompareAndSwap(nil, &err)
@@ -215,7 +223,9 @@ func (d *Database) deleteKeys(id uint64) error {
 
 // RemoveIndex deletes the index id, which must not be open.
 func (d *Database) RemoveIndex(id uint64) error {
-	err := d.runUntilDiskFull(func() error { return d.use(func() error { return d.deleteKeys(id) }) })
+	err := d.runUntilDiskFull(func() error {
+		return d.use(func() error { return errors.Join(d.deleteKeys(id), d.deleteKeys(getReplacementID(id))) })
+	})
 	if errors.Is(err, ErrIncomplete) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,22 +12,30 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
 )
 
 const (
 	// An index of an earlier version is rebuilt: the runs of version 1 may lack postings.
 	manifestVersion = 2
+	// storedManifestVersion is that of an index with stored runs, which a reader of version 2 would misread.
+	storedManifestVersion = 3
 	// flushPostingCount is the number of postings in memory that starts a flush.
 	flushPostingCount = 1 << 18
 )
 
 // Index is the lookup data of one contiguous range of a shard's records. It is
-// safe for concurrent use.
+// safe for concurrent use. Its locks are taken after the database's, in the order in which they are declared.
 type Index struct {
 	database *Database
 	id       uint64
 	base     uint64 // the position before the first record
+	lifetime context.Context
+	store    derived.Store
 
+	damagedRuns   sync.Map // the set of stored runs with a missing or wrong part
+	isOffloading  atomic.Bool
 	closed        atomic.Bool
 	hasSupplement atomic.Bool
 	background    sync.WaitGroup // flushes and merges
@@ -36,6 +45,7 @@ type Index struct {
 
 	mutex          sync.Mutex
 	position       uint64                    // the last position added
+	storedRuns     []run                     // as runs, from position 1; the first of runs may overlap them
 	runs           []run                     // adjacent, ascending; replaced, never modified
 	postings       [tableCount]postingChunks // those after the last run
 	postingCount   int
@@ -77,7 +87,7 @@ func (x *Index) clear() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.position, x.treeSize, x.storedTreeSize, x.unscannedPosition = x.base, x.base, x.base, x.base
-	x.runs, x.postings, x.postingCount, x.nodes = nil, [tableCount]postingChunks{}, 0, nil
+	x.storedRuns, x.runs, x.postings, x.postingCount, x.nodes = nil, nil, [tableCount]postingChunks{}, 0, nil
 }
 
 func (x *Index) loadManifest(position uint64) error {
@@ -95,10 +105,10 @@ func (x *Index) loadManifest(position uint64) error {
 	if err == nil {
 		_, err = binary.Decode(value[length:], binary.BigEndian, runs)
 	}
-	if err == nil && header.Version < manifestVersion {
+	if err == nil && (header.Version < manifestVersion || slices.ContainsFunc(runs, func(r run) bool { return r.isStored() && r.Last > position })) {
 		return x.database.deleteKeys(x.id)
 	}
-	if err != nil || header.Version != manifestVersion {
+	if err != nil || header.Version > storedManifestVersion {
 		return fmt.Errorf("%w: the manifest of index %x is not of version %d", errCorrupt, x.id, manifestVersion)
 	}
 	batch := x.database.pebble.NewBatch()
@@ -106,7 +116,9 @@ func (x *Index) loadManifest(position uint64) error {
 	isAhead := header.TreeSize > position
 	for _, stored := range runs {
 		isAhead = isAhead || stored.Last > position
-		if stored.First <= position {
+		if stored.isStored() {
+			x.storedRuns, x.position = append(x.storedRuns, stored), stored.Last
+		} else if stored.First <= position {
 			stored.Last = min(stored.Last, position)
 			x.runs, x.position = append(x.runs, stored), stored.Last
 		}
@@ -128,9 +140,13 @@ func (x *Index) commitManifest(batch *pebble.Batch, options *pebble.WriteOptions
 	var manifest bytes.Buffer
 	x.mutex.Lock()
 	update()
+	header := manifestHeader{manifestVersion, x.storedTreeSize}
+	if len(x.storedRuns) > 0 {
+		header.Version = storedManifestVersion
+	}
 	err := errors.Join(
-		binary.Write(&manifest, binary.BigEndian, manifestHeader{manifestVersion, x.storedTreeSize}),
-		binary.Write(&manifest, binary.BigEndian, x.runs),
+		binary.Write(&manifest, binary.BigEndian, header),
+		binary.Write(&manifest, binary.BigEndian, slices.Concat(x.storedRuns, x.runs)),
 		batch.Set(makeKey(x.id, keyUnscanned), binary.BigEndian.AppendUint64(hashManifest(manifest.Bytes()), x.unscannedPosition), nil),
 	)
 	x.mutex.Unlock()
@@ -191,7 +207,7 @@ func (x *Index) newRunWriter(output run) *runWriter {
 	return &runWriter{database: x.database, batch: x.database.pebble.NewBatch(), id: x.id, run: output}
 }
 
-// deleteOrphanPages deletes every page that is in none of x.runs. A flush or a merge that a crash
+// deleteOrphanPages deletes every page that is in none of the runs. A flush or a merge that a crash
 // interrupted leaves such pages, and a later run with their prefix would be read together with them.
 func (x *Index) deleteOrphanPages(batch *pebble.Batch) error {
 	iterator, err := x.database.pebble.NewIter(&pebble.IterOptions{LowerBound: makeKey(x.id, keyPage), UpperBound: makeKey(x.id, keyPage+1)})
@@ -200,7 +216,7 @@ func (x *Index) deleteOrphanPages(batch *pebble.Batch) error {
 	}
 	for isValid := iterator.First(); isValid && err == nil; {
 		found := decodeRunPrefix(iterator.Key())
-		if !slices.ContainsFunc(x.runs, func(listed run) bool { return listed.Tier == found.Tier && listed.First == found.First }) {
+		if !slices.ContainsFunc(slices.Concat(x.storedRuns, x.runs), func(listed run) bool { return listed.Tier == found.Tier && listed.First == found.First }) {
 			err = deleteRuns(batch, x.id, found, found)
 		}
 		isValid = iterator.SeekGE(append(found.makePrefix(x.id), byte(tableCount)))
@@ -217,10 +233,7 @@ func (x *Index) flush(options *pebble.WriteOptions) error {
 	for table := range chunks {
 		chunks[table] = slices.Clone(chunks[table])
 	}
-	output := run{First: x.base + 1, Last: x.position}
-	if len(x.runs) > 0 {
-		output.First = x.runs[len(x.runs)-1].Last + 1
-	}
+	output := run{First: max(x.base, getLastPosition(x.storedRuns), getLastPosition(x.runs)) + 1, Last: x.position}
 	x.mutex.Unlock()
 
 	writer := x.newRunWriter(output)

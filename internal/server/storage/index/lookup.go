@@ -16,18 +16,25 @@ const minTermsPerWorker = 32
 
 // snapshot is a consistent view of one table.
 type snapshot struct {
-	id       uint64
-	table    Table
-	runs     []run
-	postings postingChunks
-	iterator *pebble.Iterator
+	index     *Index
+	readBlock blockReader
+	table     Table
+	// The first storedRunCount of runs are stored, and end at storedPosition.
+	runs           []run
+	storedRunCount int
+	storedPosition uint64
+	postings       postingChunks
+	iterator       *pebble.Iterator
 }
 
 // readSnapshot calls read with a snapshot that is complete up to position to.
 func (x *Index) readSnapshot(table Table, to uint64, read func(*snapshot) error) error {
 	return x.database.use(func() error {
 		x.mutex.Lock()
-		view := snapshot{id: x.id, table: table, runs: x.runs, postings: slices.Clone(x.postings[table])}
+		view := snapshot{
+			index: x, readBlock: x.waitForBlock, table: table, postings: slices.Clone(x.postings[table]),
+			runs: slices.Concat(x.storedRuns, x.runs), storedRunCount: len(x.storedRuns), storedPosition: getLastPosition(x.storedRuns),
+		}
 		err := ErrIncomplete
 		if x.closed.Load() {
 			err = ErrClosed
@@ -44,11 +51,36 @@ func (x *Index) readSnapshot(table Table, to uint64, read func(*snapshot) error)
 	})
 }
 
+// getFirstPosition returns the first position for which source is read.
+func (s *snapshot) getFirstPosition(source run) uint64 {
+	if source.isStored() {
+		return source.First
+	}
+	return max(source.First, s.storedPosition+1)
+}
+
+func (s *snapshot) overlaps(source run, from, to uint64) bool {
+	return source.hasTable(s.table) && max(from, s.getFirstPosition(source)) <= min(to, source.Last)
+}
+
+func (s *snapshot) newCursor(iterator *pebble.Iterator, source run) *cursor {
+	reader := newCursor(iterator, s.index.id, source, s.table)
+	reader.readBlock = s.readBlock
+	return reader
+}
+
 func (s *snapshot) visitRun(source run, terms []Term, from, to uint64, visit func(Posting) bool) (bool, error) {
-	if !source.hasTable(s.table) || source.Last < from || source.First > to {
+	if !s.overlaps(source, from, to) {
 		return true, nil
 	}
-	return newCursor(s.iterator, s.id, source, s.table).visitTerms(terms, from, to, visit)
+	reader := s.newCursor(s.iterator, source)
+	for chunk := range slices.Chunk(terms, maxFetchCount/2) {
+		s.prefetchBlocks(source, chunk, from, to)
+		if isComplete, err := reader.visitTerms(chunk, max(from, s.getFirstPosition(source)), to, visit); !isComplete || err != nil {
+			return isComplete, err
+		}
+	}
+	return true, nil
 }
 
 // Visit calls visit once for every posting of table that has one of terms and a
@@ -56,6 +88,9 @@ func (s *snapshot) visitRun(source run, terms []Term, from, to uint64, visit fun
 // distinct. The postings of one term arrive in ascending order.
 func (x *Index) Visit(table Table, terms []Term, from, to uint64, visit func(Posting) bool) error {
 	return x.readSnapshot(table, to, func(view *snapshot) error {
+		for i := 0; i < view.storedRunCount && len(terms) == 1; i++ {
+			view.prefetchBlocks(view.runs[i], terms, from, to)
+		}
 		for _, source := range view.runs {
 			if isComplete, err := view.visitRun(source, terms, from, to, visit); !isComplete || err != nil {
 				return err
@@ -89,46 +124,62 @@ func (x *Index) Visit(table Table, terms []Term, from, to uint64, visit func(Pos
 // be sorted and distinct. It searches the newest postings first.
 func (x *Index) FindLast(table Table, terms []Term, from, to uint64) ([]uint64, error) {
 	positions := make([]uint64, len(terms))
+	return positions, x.readSnapshot(table, to, func(view *snapshot) error { return view.findLast(terms, from, to, positions) })
+}
+
+// PollLast is FindLast that does not wait for the object store. It starts the request, and fails with ErrFetching.
+func (x *Index) PollLast(table Table, terms []Term, from, to uint64) ([]uint64, error) {
+	positions := make([]uint64, len(terms))
 	return positions, x.readSnapshot(table, to, func(view *snapshot) error {
-		missingCount := view.findLastInMemory(terms, from, to, positions)
-		if missingCount == 0 || len(view.runs) == 0 || view.runs[len(view.runs)-1].Last < from {
-			return nil
-		}
-		workerCount := min(missingCount/minTermsPerWorker, runtime.GOMAXPROCS(0)/2)
-		if workerCount <= 1 {
-			return view.findLastInRuns(view.iterator, terms, from, to, positions)
-		}
-		var workers errgroup.Group
-		for worker := range workerCount {
-			start, end := worker*len(terms)/workerCount, (worker+1)*len(terms)/workerCount
-			iterator, err := view.iterator.Clone(pebble.CloneOptions{})
-			if err != nil {
-				return errors.Join(err, workers.Wait())
-			}
-			workers.Go(func() error {
-				return errors.Join(view.findLastInRuns(iterator, terms[start:end], from, to, positions[start:end]), iterator.Close())
-			})
-		}
-		return workers.Wait()
+		view.readBlock = x.pollBlock
+		return view.findLast(terms, from, to, positions)
 	})
+}
+
+func (s *snapshot) findLast(terms []Term, from, to uint64, positions []uint64) error {
+	missingCount := s.findLastInMemory(terms, from, to, positions)
+	if missingCount == 0 || len(s.runs) == 0 || s.runs[len(s.runs)-1].Last < from {
+		return nil
+	}
+	workerCount := min(missingCount/minTermsPerWorker, runtime.GOMAXPROCS(0)/2)
+	if workerCount <= 1 {
+		return s.findLastInRuns(s.iterator, terms, from, to, positions)
+	}
+	var workers errgroup.Group
+	for worker := range workerCount {
+		start, end := worker*len(terms)/workerCount, (worker+1)*len(terms)/workerCount
+		iterator, err := s.iterator.Clone(pebble.CloneOptions{})
+		if err != nil {
+			return errors.Join(err, workers.Wait())
+		}
+		workers.Go(func() error {
+			return errors.Join(s.findLastInRuns(iterator, terms[start:end], from, to, positions[start:end]), iterator.Close())
+		})
+	}
+	return workers.Wait()
 }
 
 // findLastInRuns is FindLast in the runs, for the terms whose element of positions is 0.
 func (s *snapshot) findLastInRuns(iterator *pebble.Iterator, terms []Term, from, to uint64, positions []uint64) error {
 	for _, source := range slices.Backward(s.runs) {
-		if !source.hasTable(s.table) || source.Last < from || source.First > to {
+		if !s.overlaps(source, from, to) {
 			continue
 		}
-		reader := newCursor(iterator, s.id, source, s.table)
+		reader := s.newCursor(iterator, source)
 		for i, term := range terms {
 			if positions[i] != 0 {
+				continue
+			}
+			if mayHaveTerm, err := reader.mayHaveTerm(term); err != nil {
+				return err
+			} else if !mayHaveTerm {
 				continue
 			}
 			found, err := reader.findPredecessor(Posting{term, min(to, source.Last) + 1})
 			if err != nil {
 				return err
 			}
-			if found.Term == term && found.Position >= from {
+			if found.Term == term && found.Position >= max(from, s.getFirstPosition(source)) {
 				positions[i] = found.Position
 			}
 		}

@@ -80,16 +80,25 @@ func (x *Index) mergeTable(writer *runWriter, inputs []run, table Table) error {
 			return err
 		}
 		defer iterator.Close() //nolint:errcheck // The cursor reports the iterator's errors.
-		source := newCursor(iterator, x.id, input, table)
+		cursors = append(cursors, newCursor(iterator, x.id, input, table))
+	}
+	if err := x.mergeCursors(cursors, func(postings []Posting) error { return writer.writePostings(table, postings) }); err != nil {
+		return err
+	}
+	return writer.finishTable(table)
+}
+
+// mergeCursors passes the postings of cursors to write in order, blockPostingCount at a time.
+func (x *Index) mergeCursors(cursors []*cursor, write func([]Posting) error) error {
+	for _, source := range cursors {
 		if err := source.seek(Posting{}); err != nil {
 			return err
 		}
 		if len(source.remaining) == 0 {
 			return errMalformedPage
 		}
-		cursors = append(cursors, source)
 	}
-	merged := make([]Posting, 0, 8*pagePostingCount)
+	merged := make([]Posting, 0, blockPostingCount)
 	for len(cursors) > 0 {
 		smallest := 0
 		for candidate := 1; candidate < len(cursors); candidate++ {
@@ -98,7 +107,7 @@ func (x *Index) mergeTable(writer *runWriter, inputs []run, table Table) error {
 			}
 		}
 		source := cursors[smallest]
-		if posting := source.remaining[0]; posting.Position <= source.last {
+		if posting := source.remaining[0]; posting.Position >= source.first && posting.Position <= source.last {
 			merged = append(merged, posting)
 		}
 		if err := source.advance(); err != nil {
@@ -107,15 +116,15 @@ func (x *Index) mergeTable(writer *runWriter, inputs []run, table Table) error {
 		if len(source.remaining) == 0 {
 			cursors = slices.Delete(cursors, smallest, smallest+1)
 		}
-		if len(merged) == cap(merged) || len(cursors) == 0 {
+		if len(merged) == cap(merged) || len(cursors) == 0 && len(merged) > 0 {
 			if x.closed.Load() || x.database.damaged.Load() {
 				return errInterrupted
 			}
-			if err := writer.writePostings(table, merged); err != nil {
+			if err := write(merged); err != nil {
 				return err
 			}
 			merged = merged[:0]
 		}
 	}
-	return writer.finishTable(table)
+	return nil
 }

@@ -24,6 +24,7 @@ const (
 	keyManifest   = 'm' // no suffix
 	keyNode       = 'n' // height, offset
 	keyPage       = 'p' // tier, the run's first position, table, the page's last posting
+	keyRecord     = 'r' // position
 	keySupplement = 's' // term, position
 	keyUnscanned  = 'u' // no suffix
 )
@@ -77,7 +78,7 @@ type runWriter struct {
 func (w *runWriter) writePostings(table Table, postings []Posting) error {
 	for pagePostings := range slices.Chunk(postings, pagePostingCount) {
 		w.run.TableMask |= 1 << table
-		if err := w.writePage(table, pagePostings[len(pagePostings)-1], pagePostings); err != nil {
+		if err := w.writePage(table, pagePostings[len(pagePostings)-1], func(page []byte) []byte { return appendPage(page, pagePostings) }); err != nil {
 			return err
 		}
 	}
@@ -90,14 +91,14 @@ func (w *runWriter) finishTable(table Table) error {
 	if !w.run.hasTable(table) {
 		return nil
 	}
-	return w.writePage(table, Posting{Term{math.MaxUint64, math.MaxUint64}, math.MaxUint64}, nil)
+	return w.writePage(table, Posting{Term{math.MaxUint64, math.MaxUint64}, math.MaxUint64}, func(page []byte) []byte { return page })
 }
 
-// writePage stores postings under the key last. The value begins with the
+// writePage stores a page under the key last. The value begins with the
 // previous page's key, which lets a cursor notice a missing page: Pebble loses
 // whole tables silently if its own manifest is truncated.
-func (w *runWriter) writePage(table Table, last Posting, postings []Posting) error {
-	w.page, w.previous = appendPage(appendPostingKey(w.page[:0], w.previous), postings), last
+func (w *runWriter) writePage(table Table, last Posting, appendContent func([]byte) []byte) error {
+	w.page, w.previous = appendContent(appendPostingKey(w.page[:0], w.previous)), last
 	if err := w.batch.Set(appendPostingKey(append(w.run.makePrefix(w.id), byte(table)), last), w.page, nil); err != nil {
 		return err
 	}
@@ -114,35 +115,59 @@ func (w *runWriter) commitPages() error {
 
 // cursor reads one table of one run in ascending order. Cursors may share an iterator.
 type cursor struct {
-	iterator  *pebble.Iterator
-	prefix    []byte
-	last      uint64
-	previous  Posting   // the last posting before page
-	page      []Posting // the decoded page
-	remaining []Posting // its unread suffix; empty at the end of the table
+	iterator    *pebble.Iterator
+	prefix      []byte
+	source      run
+	table       Table
+	readBlock   blockReader // for a remote table
+	first, last uint64      // a merge omits the other positions
+	previous    Posting     // the last posting before page
+	page        []Posting   // the decoded page
+	remaining   []Posting   // its unread suffix; empty at the end of the table
 }
 
 func newCursor(iterator *pebble.Iterator, id uint64, source run, table Table) *cursor {
-	return &cursor{iterator: iterator, prefix: append(source.makePrefix(id), byte(table)), last: source.Last}
+	return &cursor{iterator: iterator, prefix: append(source.makePrefix(id), byte(table)), source: source, table: table, last: source.Last}
 }
 
-// loadPage decodes the first page that has a posting at or after target.
-func (c *cursor) loadPage(target Posting) error {
-	c.remaining = nil
+func (c *cursor) isRemote() bool { return c.source.isStored() && c.table.isRemote() }
+
+// findPage returns the value of the first page that has a posting at or after target.
+func (c *cursor) findPage(target Posting) ([]byte, error) {
 	target.Position = max(target.Position, 1) // The first page follows the zero posting.
 	key := appendPostingKey(c.prefix, target)
 	if !c.iterator.SeekGE(key) || !bytes.HasPrefix(c.iterator.Key(), c.prefix) {
-		return cmp.Or(c.iterator.Error(), errMissingPage)
+		return nil, cmp.Or(c.iterator.Error(), errMissingPage)
 	}
 	value, err := c.iterator.ValueAndErr()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(value) < postingKeyBytes || bytes.Compare(value[:postingKeyBytes], key[len(c.prefix):]) >= 0 {
-		return errMissingPage
+		return nil, errMissingPage
+	}
+	return value, nil
+}
+
+// loadPage decodes the result of findPage, or the block to which it refers.
+func (c *cursor) loadPage(target Posting) error {
+	c.remaining = nil
+	value, err := c.findPage(target)
+	if err != nil {
+		return err
+	}
+	content := value[postingKeyBytes:]
+	if c.isRemote() && len(content) > 0 {
+		reference, _, err := decodeStoredPage(content)
+		if err == nil {
+			content, err = c.readBlock(c.source, reference)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	c.previous = Posting{Term{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}, binary.BigEndian.Uint64(value[16:])}
-	c.page, err = decodePage(c.page[:0], value[postingKeyBytes:])
+	c.page, err = decodePage(c.page[:0], content)
 	c.remaining = c.page
 	return err
 }
@@ -184,6 +209,11 @@ func (c *cursor) advance() error {
 func (c *cursor) visitTerms(terms []Term, from, to uint64, visit func(Posting) bool) (bool, error) {
 	to = min(to, c.last)
 	for _, term := range terms {
+		if mayHaveTerm, err := c.mayHaveTerm(term); err != nil {
+			return true, err
+		} else if !mayHaveTerm {
+			continue
+		}
 		err := c.seek(Posting{term, from})
 		for err == nil && len(c.remaining) > 0 && c.remaining[0].Term == term && c.remaining[0].Position <= to {
 			if !visit(c.remaining[0]) {
