@@ -158,7 +158,7 @@ func (c *Consumer) saveHead() {
 	if c.options.HeadFile == "" || head.Size <= c.heads.savedSize {
 		return
 	}
-	if err := fileutil.WriteFile(c.options.HeadFile, head.Encode(), 0o644); err != nil {
+	if err := fileutil.WriteOwnFile(c.options.HeadFile, head.Encode(), 0o644); err != nil {
 		c.client.cluster.logger.Warn("cannot save the latest head", "shard", c.shard, "error", err)
 		return
 	}

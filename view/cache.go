@@ -121,7 +121,7 @@ func (c *chunkCache) readVerifiedChunk(hash entry.Hash) []byte {
 
 // writeChunk stores a verified chunk. If the disk refuses it, the chunk is not cached.
 func (c *chunkCache) writeChunk(hash entry.Hash, data []byte) {
-	if c != nil && os.WriteFile(c.getPath(hash), data, 0o600) == nil {
+	if c != nil && fileutil.RetryInNewDirectory(c.getPath(hash), func() error { return os.WriteFile(c.getPath(hash), data, 0o600) }) == nil {
 		c.registerChunk(hash, data)
 	}
 }

@@ -43,3 +43,20 @@ func CreateDirectory(path string) error {
 	}
 	return SyncDirectory(parent)
 }
+
+// RetryInNewDirectory calls write, which creates the file at path. If the file's directory, which the
+// process owns, was deleted, it creates that and calls write again.
+func RetryInNewDirectory(path string, write func() error) error {
+	if err := write(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return write()
+}
+
+// WriteOwnFile is WriteFile with RetryInNewDirectory.
+func WriteOwnFile(path string, data []byte, mode fs.FileMode) error {
+	return RetryInNewDirectory(path, func() error { return WriteFile(path, data, mode) })
+}

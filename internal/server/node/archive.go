@@ -35,7 +35,7 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 		CheckOwnership: func(ctx context.Context, maxAge time.Duration) error {
 			return n.checkStoreOwnership(ctx, hosted, maxAge)
 		},
-		MayOffload: func() bool { return n.registry.GetVersion().State.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
+		MayOffload: func() bool { return n.registry.GetVersion().GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
 		PrepareObject: func(ctx context.Context, lastPosition uint64, isRewrite bool) error {
 			if isRewrite {
 				return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -57,13 +58,19 @@ func (n *Node) releaseBallast(context.Context) error {
 func (n *Node) checkSpace() {
 	writeErr := n.env.Store.GetWriteMonitor().CheckSpace()
 	err, level := cmp.Or(n.env.Log.CheckSpace(), writeErr), replica.SpaceAvailable
+	if freeBytes, statErr := fileutil.GetFreeBytes(n.config.DataDirectory); statErr == nil {
+		// An entry that is only in the write-ahead log will take its size again in a segment.
+		unstoredBytes := n.env.Log.CountNeededBytes()
+		if reserveBytes := cmp.Or(n.config.ReserveBytes, wal.DefaultReserveBytes); err == nil && freeBytes-unstoredBytes < reserveBytes {
+			err = fmt.Errorf("%w: %d bytes are free, entries that are only in the write-ahead log need %d of them, and reserve_bytes is %d; free some space",
+				wal.ErrDiskFull, freeBytes, unstoredBytes, reserveBytes)
+		}
+		n.env.SetFreeBytes(freeBytes-unstoredBytes, err != nil)
+	}
 	if writeErr != nil || err != nil && n.isSpaceExhausted() {
 		level = replica.SpaceExhausted
 	} else if err != nil {
 		level = replica.SpaceBelowReserve
-	}
-	if freeBytes, statErr := fileutil.GetFreeBytes(n.config.DataDirectory); statErr == nil {
-		n.env.SetFreeBytes(freeBytes, err != nil)
 	}
 	n.env.Monitor.SetSpace(level)
 	n.health.recordProblem(n.logger, problemDiskFull, err)

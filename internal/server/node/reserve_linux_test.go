@@ -8,8 +8,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -130,4 +132,52 @@ func TestLagOfAnotherShardOnAFullFollowerBlocksNoRevocation(t *testing.T) {
 	revoked := admin.delegate(entry.PermissionAppend)
 	c.stopNodes(c.nodes[1])
 	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}})
+}
+
+// startClusterWithLaggingStore returns a cluster whose third node has 105 MiB of entries only in its write-ahead
+// log, until resumeStore is called. The cluster is nil if the test has run in a child process.
+func startClusterWithLaggingStore(t *testing.T, reserveBytes int64) (_ *cluster, disk string, resumeStore func()) {
+	testutil.SkipIfShort(t)
+	if disk = testutil.MountSmallDisk(t, 8*diskBytes); disk == "" {
+		return nil, "", nil
+	}
+	c := startCluster(t, 3, func(config *Config) {
+		if config.Name == "nl-3" {
+			config.DataDirectory, config.ReserveBytes = filepath.Join(disk, "data"), reserveBytes
+		}
+	})
+	c.electLeader(c.nodes[0])
+	// A tmpfs cannot be slow, so the test holds the lock that the apply task holds while it waits for the disk.
+	runner := reflect.ValueOf(c.nodes[2].running.shards.Load().byName[testShard].Runner).Elem()
+	applyMutex := (*sync.Mutex)(runner.FieldByName("applyMutex").Addr().UnsafePointer())
+	applyMutex.Lock()
+	resumeStore = sync.OnceFunc(applyMutex.Unlock)
+	t.Cleanup(resumeStore)
+	c.writers[testShard].appendLargeEntries(150)
+	return c, disk, resumeStore
+}
+
+func TestEntriesThatAreOnlyInTheLogCountAgainstTheReserve(t *testing.T) {
+	const reserveBytes = 5 * diskBytes
+	c, disk, resumeStore := startClusterWithLaggingStore(t, reserveBytes)
+	if c == nil {
+		return
+	}
+	defer resumeStore()
+	testutil.WaitUntil(t, "the follower is below its reserve", func() bool { return c.nodes[2].running.health.hasProblem(problemDiskFull) })
+	if freeBytes := requireValue(fileutil.GetFreeBytes(disk))(t); freeBytes < reserveBytes {
+		t.Fatalf("the follower has %d bytes free, which is below reserve_bytes without its unstored entries", freeBytes)
+	}
+}
+
+func TestNodeStopsWhileItsLaggingStoreHasNoSpace(t *testing.T) {
+	c, disk, resumeStore := startClusterWithLaggingStore(t, diskBytes)
+	if c == nil {
+		return
+	}
+	store := c.nodes[2].running.shards.Load().byName[testShard].GetStore()
+	testutil.FillDisk(t, disk)
+	resumeStore()
+	testutil.WaitUntil(t, "the store's buffer is full", func() bool { return !store.HasBufferSpace() })
+	c.stopNodes(c.nodes[2])
 }

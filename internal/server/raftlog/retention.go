@@ -147,6 +147,14 @@ func (g *Group) checkRetention(fallback uint64, allowedBytes int64) uint64 {
 // GetReleaseTicks returns a channel that paces the groups' voluntary releases of few bytes. Each value goes to one receiver.
 func (l *Log) GetReleaseTicks() <-chan time.Time { return l.releaseTicks }
 
+// CountNeededBytes returns the size of the records that no group has released.
+func (l *Log) CountNeededBytes() (byteCount int64) {
+	for _, group := range l.listGroups() {
+		byteCount += group.CountNeededBytes()
+	}
+	return byteCount
+}
+
 // CountNeededBytes returns the size of the records that the group has not released.
 func (g *Group) CountNeededBytes() int64 {
 	g.mutex.Lock()

@@ -254,6 +254,7 @@ func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, no
 func (s *Runner) Stop() error {
 	s.problems.isClosed.Store(true)
 	s.cancel()
+	s.store.StopWaitingForSpace()
 	s.stopTasks()
 	s.workers.Wait()
 	s.staleness.Close()

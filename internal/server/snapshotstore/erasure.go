@@ -145,5 +145,5 @@ func (s *shardStore) writeErasurePoint(point erasurePoint) error {
 	if err != nil {
 		return err
 	}
-	return fileutil.WriteFile(filepath.Join(s.directory, erasurePointFileName), data, 0o600)
+	return fileutil.WriteOwnFile(filepath.Join(s.directory, erasurePointFileName), data, 0o600)
 }

@@ -92,7 +92,7 @@ func (s *shardStore) writeChunkFile(log *storage.ShardStore, manifest *storedMan
 	}
 	s.usage.addFile(s.getOwner(manifest), len(data))
 	defer s.unreadableChunks.Delete(chunk.Hash)
-	return fileutil.WriteFile(s.getChunkPath(chunk.Hash), data, 0o600)
+	return fileutil.WriteOwnFile(s.getChunkPath(chunk.Hash), data, 0o600)
 }
 
 // writeComposite stores composite with a further layer of the remaining rows.
@@ -115,5 +115,5 @@ func (s *shardStore) writeComposite(log *storage.ShardStore, manifest *storedMan
 		return err
 	}
 	s.usage.addFile(s.getOwner(manifest), len(data))
-	return fileutil.WriteFile(s.getCompositePath(hash), data, 0o600)
+	return fileutil.WriteOwnFile(s.getCompositePath(hash), data, 0o600)
 }

@@ -52,7 +52,7 @@ func (l *recordLog) append(records []Record) error {
 		if err := l.store.files.getFailure(); err != nil {
 			return err
 		}
-		if l.bufferedBytes < maxBufferedBytes {
+		if l.bufferedBytes < maxBufferedBytes || l.spaceErr != nil && l.isStopping {
 			break
 		}
 		l.bufferDrained.Wait()
@@ -69,6 +69,15 @@ func (l *recordLog) append(records []Record) error {
 		l.startWriter()
 	}
 	return nil
+}
+
+// StopWaitingForSpace makes Append, and a call that waits, exceed the buffer while the disk is full. It must precede Close soon.
+func (s *ShardStore) StopWaitingForSpace() {
+	log, _ := s.getLogs()
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.isStopping = true
+	log.bufferDrained.Broadcast()
 }
 
 // HasBufferSpace reports whether the next Append returns without waiting for the disk.

@@ -129,7 +129,8 @@ func TestErasureIsNotConfirmedForASegmentThatWasSealedAfterTheListing(t *testing
 	t.Parallel()
 	f := newArchiveFixture(t, newHistory(t, 1).extend(2<<testSegmentHeight), 1, 1<<testSegmentHeight)
 	f.checkSettled()
-	if f.compactAt(f.GetPosition()); f.replicas[0].archiver.HasErasedThrough(f.GetPosition()) {
+	testutil.RequireNoError(t, f.syncTo(f.replicas[0].ShardStore, f.GetPosition()))
+	if f.replicas[0].archiver.HasErasedThrough(f.GetPosition()) {
 		t.Error("HasErasedThrough covers a segment whose objects and uploads the Archiver has not examined")
 	}
 }

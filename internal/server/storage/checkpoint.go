@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -42,6 +43,12 @@ func (c *checkpointStore) getName(position uint64) string {
 func (c *checkpointStore) write(position uint64, state []byte) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if exists, err := hasFile(c.files, c.directory); !exists {
+		// The scrub recomputes the states of a deleted directory.
+		if err := errors.Join(err, createDirectory(c.files, c.directory)); err != nil {
+			return err
+		}
+	}
 	return replaceEnvelope(c.files, c.getName(position), magicCheckpoint, state)
 }
 

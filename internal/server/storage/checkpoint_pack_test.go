@@ -135,3 +135,13 @@ func TestEveryCheckpointStaysAStartInTheObjectStore(t *testing.T) {
 	}
 	h.checkStates(t, replica.ShardStore, oldPositions)
 }
+
+func TestDeletedCheckpointDirectoryIsRecreated(t *testing.T) {
+	t.Parallel()
+	h, fileSystem := newHistory(t, 1), vfs.NewMem()
+	shard := h.openShard(t, openTestStore(t, newTestOptions(fileSystem)))
+	testutil.RequireNoError(t, fileSystem.RemoveAll(testDirectory+"/"+shard.checkpoints.directory))
+	positions := h.appendCheckpoints(1)
+	testutil.RequireNoError(t, h.syncTo(shard, h.GetPosition()))
+	h.checkStates(t, shard, positions)
+}

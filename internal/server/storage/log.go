@@ -127,6 +127,7 @@ type recordLog struct {
 	frozenCount          int // the number of leading chunks that take no more records
 	bufferedBytes        int
 	isTreeBuilderRunning bool
+	isStopping           bool // set by ShardStore.StopWaitingForSpace
 	isWriterRunning      bool
 	spaceErr             error // ErrNoSpace until a write succeeds
 }
