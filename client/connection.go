@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -18,8 +19,10 @@ const (
 	transferBytesPerSecond = 1 << 20
 	// failureTimeout is how long a Writer stays with a replica that fails every attempt.
 	failureTimeout = 200 * time.Millisecond
-	// resultTimeout is how long a Writer stays with a replica that answers only pings.
+	// resultTimeout is how long a receipt may take from a replica that does not report itself as slow.
 	resultTimeout = 3 * time.Second
+	// A latencyEstimate grows by at most one latencyGrowthRatio-th of the time that passes.
+	latencyGrowthRatio = 8
 )
 
 // appendConnection is an append stream to any replica. It outlasts changes of the leader.
@@ -48,7 +51,9 @@ type appendConnection struct {
 	// isMoving is set while a successor is being opened or waits to take over.
 	isMoving  bool
 	successor *appendConnection
-	stall     stallKind
+	// isSlow is that of the last response. A successor then takes over the attempts in flight too.
+	isSlow bool
+	stall  stallKind
 	// cancelDial, if not nil, ends the search for the successor of a stalled connection.
 	cancelDial context.CancelFunc
 }
@@ -61,6 +66,27 @@ const (
 	stallPing
 	stallResult
 )
+
+// latencyEstimate follows the latency of a Writer's receipts. It grows more slowly than the delay of a
+// replica that falls behind, which therefore cannot extend its own timeouts.
+type latencyEstimate struct {
+	value      time.Duration
+	sampleTime time.Time
+}
+
+func (e *latencyEstimate) addSample(latency time.Duration, now time.Time) {
+	e.value, e.sampleTime = min(latency, e.value+now.Sub(e.sampleTime)/latencyGrowthRatio), now
+}
+
+// getOldestAttemptAge returns 0 if no attempt is in flight.
+func (p *pipeline) getOldestAttemptAge(now time.Time) time.Duration {
+	for _, pending := range p.numbered[:p.sendIndex] {
+		if pending.isInFlight {
+			return now.Sub(pending.sendTime)
+		}
+	}
+	return 0
+}
 
 // waitUntilSent closes the connection if the write fails.
 func (c *appendConnection) waitUntilSent() { _, _ = c.Write(nil) }
@@ -195,6 +221,10 @@ func (w *Writer) startMove(connection *appendConnection, nodeName string) {
 	connection.isMoving = true
 	w.goroutines.Go(func() {
 		successor, err := w.dialNamedReplica(nodeName)
+		if err != nil {
+			// A slow replica repeats its proposal in every response.
+			wait.Sleep(w.ctx, connectTimeout)
+		}
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if err != nil {
@@ -232,9 +262,14 @@ func (w *Writer) dialNamedReplica(nodeName string) (*appendConnection, error) {
 	return nil, entry.Errorf(entry.CodeNotFound, "node %.80q is not a replica of shard %s", nodeName, route.shard)
 }
 
-// finishMove changes to the successor, if there is one and no attempt is in flight. The caller holds the mutex.
+// finishMove changes to the successor, if there is one and no attempt is in flight. Closing a slow connection
+// ends its attempts as unknown, so the same bytes go to the successor. The caller holds the mutex.
 func (w *Writer) finishMove() {
-	if w.pipeline.isDraining && w.pipeline.inFlightCount == 0 {
+	switch {
+	case !w.pipeline.isDraining:
+	case w.pipeline.inFlightCount > 0 && w.connection.isSlow:
+		w.connection.Close()
+	case w.pipeline.inFlightCount == 0:
 		w.pipeline.isDraining = false
 		w.useConnection(w.connection.successor)
 		w.startSender()
@@ -249,8 +284,13 @@ func (w *Writer) markStalled(connection *appendConnection, kind stallKind, now t
 		return
 	}
 	connection.stall, w.pipeline.isStalled = kind, true
-	w.pipeline.lastFailure = entry.Errorf(entry.CodeUnavailable, "node %s has sent no result for %s", connection.nodeName, now.Sub(connection.activityTime).Round(time.Millisecond))
+	w.pipeline.lastFailure = entry.Errorf(entry.CodeUnavailable, "node %s has not answered an entry for %s", connection.nodeName, w.pipeline.getOldestAttemptAge(now).Round(time.Millisecond))
 	w.reportConnectionFailure(connection, now)
+}
+
+// scaleTimeout lengthens timeout for the Writer's latency and its recent changes of replica. The caller holds the mutex.
+func (w *Writer) scaleTimeout(timeout time.Duration, now time.Time) time.Duration {
+	return w.selector.scaleTimeout(max(timeout, 2*w.typicalLatency.value), now)
 }
 
 // checkConnection pings a silent replica, and leaves one that has failed. One that answers pings is
@@ -261,14 +301,14 @@ func (w *Writer) checkConnection(now time.Time) {
 		return
 	}
 	hasExpired := func(startTime time.Time, timeout time.Duration) bool {
-		return !startTime.IsZero() && now.Sub(startTime) >= w.selector.scaleTimeout(max(timeout, 2*w.pipeline.window.latency), now)
+		return !startTime.IsZero() && now.Sub(startTime) >= w.scaleTimeout(timeout, now)
 	}
 	transferDelay := min(time.Duration(w.pendingBytes)*time.Second/transferBytesPerSecond, maxTransferDelay).Truncate(stallTimeout)
 	isWaiting := w.pipeline.inFlightCount > 0 && !connection.isVerifying
 	switch silence := now.Sub(connection.activityTime); {
 	case hasExpired(connection.failureTime, failureTimeout) && w.pipeline.inFlightCount == 0:
 		connection.Close()
-	case isWaiting && hasExpired(connection.activityTime, resultTimeout):
+	case isWaiting && w.pipeline.getOldestAttemptAge(now) >= w.scaleTimeout(resultTimeout, now):
 		w.markStalled(connection, stallResult, now)
 	case isWaiting && hasExpired(connection.pingTime, pingTimeout+transferDelay):
 		w.markStalled(connection, stallPing, now)

@@ -54,14 +54,15 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 func (w *Writer) queueResponse(connection *appendConnection, payload []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if connection.stall == stallPing || connection.stall == stallResult && len(payload) > 0 {
+	if connection.stall == stallPing {
 		w.endStall(connection)
 	}
 	if connection.pingTime = (time.Time{}); len(payload) == 0 {
 		connection.pongTime = time.Now()
 		return nil
 	}
-	if connection.responseBytes += len(payload); len(connection.responses) >= w.pipeline.inFlightCount || connection.responseBytes > maxQueuedResponseBytes {
+	// The answer to a ping has no result.
+	if connection.responseBytes += len(payload); len(connection.responses) > w.pipeline.inFlightCount || connection.responseBytes > maxQueuedResponseBytes {
 		return entry.Errorf(entry.CodeMalformedFrame, "%d bytes of responses answer %d attempts in flight", connection.responseBytes, w.pipeline.inFlightCount)
 	}
 	if connection.responses = append(connection.responses, payload); !connection.isVerifying {
@@ -119,6 +120,9 @@ func (w *Writer) decodeResponse(connection *appendConnection, payload []byte, re
 func (w *Writer) handleResponse(connection *appendConnection, response *api.AppendResponse, results []Result) error {
 	defer w.startSender()
 	now := time.Now()
+	if len(results) > 0 {
+		w.typicalLatency.addSample(w.pipeline.getOldestAttemptAge(now), now)
+	}
 	for i, message := range response.GetResults() {
 		if !w.pipeline.handleResult(now, message.GetId(), results[i]) {
 			return entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
@@ -129,6 +133,10 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 			connection.failureTime = now
 		}
 	}
+	if connection.stall == stallResult && w.pipeline.getOldestAttemptAge(now) < resultTimeout {
+		w.endStall(connection)
+	}
+	connection.isSlow = response.GetIsSlow()
 	if name := response.GetMoveTo(); name != "" && !connection.isMoving && !w.selector.hasFailed(name, now) {
 		w.startMove(connection, name)
 	}

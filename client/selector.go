@@ -76,7 +76,7 @@ func (c *Client) findResponsiveNode(shard entry.ShardName) string {
 	return cmp.Or(c.endpoints.getPreferredNode(shard), c.cluster.root.endpoints.getPreferredNode(entry.GetRegistryName(shard.GetCountry())))
 }
 
-// callOneReplica runs call on a replica of shard. After a transient error, or if the replica stops
+// callOneReplica runs call on a replica of shard. After a transient error, or if the replica is slow or stops
 // answering, it runs call on another, so call must be idempotent. Calls do not overlap.
 func callOneReplica[T any](ctx context.Context, c *Client, shard entry.ShardName, call func(context.Context, Endpoint) (T, error)) (T, error) {
 	return transferToReplica(ctx, c, shard, 0, call)
@@ -91,6 +91,7 @@ func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.
 	defer cancel()
 	var selector replicaSelector
 	var failure *entry.Error
+	var triedNames []string
 	for delays := (retry.Backoff{}); ctx.Err() == nil; {
 		route, err := c.cluster.resolveShard(ctx, shard)
 		if err != nil {
@@ -101,11 +102,13 @@ func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.
 		}
 		endpoint := c.endpoints.getEndpoint(selector.selectNode(route.listReplicas()))
 		// With the first probe, a failure to connect leaves no outcome unknown.
-		if err = probeReplica(ctx, endpoint, shard, selector.scaleTimeout(retry.HedgeDelay, time.Now())); err == nil {
+		failedNames := slices.Clip(triedNames)
+		triedNames = append(failedNames, endpoint.Node.Name)
+		if err = probeReplica(ctx, endpoint, shard, failedNames, selector.scaleTimeout(retry.HedgeDelay, time.Now())); err == nil {
 			attemptCtx, cancelAttempt := context.WithCancelCause(transferCtx)
 			go func(timeout time.Duration) {
 				for wait.Sleep(attemptCtx, retry.HedgeDelay) {
-					if err := probeReplica(attemptCtx, endpoint, shard, timeout); err != nil {
+					if err := probeReplica(attemptCtx, endpoint, shard, failedNames, timeout); err != nil {
 						cancelAttempt(err)
 					}
 				}
@@ -129,9 +132,13 @@ func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.
 	return value, explainContextError(ctx, shard, failure)
 }
 
-func probeReplica(ctx context.Context, endpoint Endpoint, shard entry.ShardName, timeout time.Duration) error {
+// probeReplica also fails if the replica is slow and names a faster one that is not among failedNames.
+func probeReplica(ctx context.Context, endpoint Endpoint, shard entry.ShardName, failedNames []string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := endpoint.newAppendService().GetLeader(ctx, connect.NewRequest(&api.GetLeaderRequest{Shard: string(shard)}))
+	response, err := endpoint.newAppendService().GetLeader(ctx, connect.NewRequest(&api.GetLeaderRequest{Shard: string(shard)}))
+	if err == nil && response.Msg.GetMoveTo() != "" && !slices.Contains(failedNames, response.Msg.GetMoveTo()) {
+		return entry.Errorf(entry.CodeUnavailable, "the replica of shard %s on node %s trails the majority", shard, endpoint.Node.Name)
+	}
 	return err
 }

@@ -42,8 +42,9 @@ export const responseSchemas = {
     proof: z
       .object({ headSize: uint64, headSignatures: bytes, subtreeHashes: bytes, registryPosition: uint64 })
       .optional(),
+    moveTo: text,
   }),
-  "AppendService/GetLeader": z.object({ leader: z.object({ node: text }).optional() }),
+  "AppendService/GetLeader": z.object({ leader: z.object({ node: text }).optional(), moveTo: text }),
   "AppendService/GetWriterState": z.object({
     grants: listOf(
       z.object({

@@ -388,7 +388,10 @@ type AppendResponse struct {
 	// should move once its entries are answered. The client may ignore it.
 	MoveTo string `protobuf:"bytes,2,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// Set if any result has a position.
-	Proof         *ReceiptProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *ReceiptProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// This replica trails the majority. The client should send its unanswered and its
+	// later entries to move_to at once. Also set over Connect, and in the answer to a ping.
+	IsSlow        bool `protobuf:"varint,80,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +445,13 @@ func (x *AppendResponse) GetProof() *ReceiptProof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 // ReceiptProof ties all saved results of one response to one majority-signed head.
@@ -713,8 +723,10 @@ func (x *GetLeaderRequest) GetRequireOpen() bool {
 }
 
 type GetLeaderResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        *LeaderHint            `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leader *LeaderHint            `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	// If this replica trails the majority, the name of a node that does not.
+	MoveTo        string `protobuf:"bytes,80,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +766,13 @@ func (x *GetLeaderResponse) GetLeader() *LeaderHint {
 		return x.Leader
 	}
 	return nil
+}
+
+func (x *GetLeaderResponse) GetMoveTo() string {
+	if x != nil {
+		return x.MoveTo
+	}
+	return ""
 }
 
 type GetWriterStateRequest struct {
@@ -3355,11 +3374,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x12fallback_signature\x18\x03 \x01(\fR\x11fallbackSignature\x12,\n" +
 	"\x12if_unchanged_since\x18_ \x01(\x04R\x10ifUnchangedSince\x12,\n" +
 	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashesB\x13\n" +
-	"\x11_if_last_position\"\x8f\x01\n" +
+	"\x11_if_last_position\"\xa8\x01\n" +
 	"\x0eAppendResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x17\n" +
 	"\amove_to\x18\x02 \x01(\tR\x06moveTo\x12/\n" +
-	"\x05proof\x18\x03 \x01(\v2\x19.chainlog.v1.ReceiptProofR\x05proof\"\xcf\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x19.chainlog.v1.ReceiptProofR\x05proof\x12\x17\n" +
+	"\ais_slow\x18P \x01(\bR\x06isSlow\"\xcf\x01\n" +
 	"\fReceiptProof\x12\x1b\n" +
 	"\thead_size\x18\x01 \x01(\x04R\bheadSize\x12'\n" +
 	"\x0fhead_signatures\x18\x02 \x01(\fR\x0eheadSignatures\x12%\n" +
@@ -3384,9 +3404,10 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12!\n" +
-	"\frequire_open\x18F \x01(\bR\vrequireOpen\"D\n" +
+	"\frequire_open\x18F \x01(\bR\vrequireOpen\"]\n" +
 	"\x11GetLeaderResponse\x12/\n" +
-	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\"\xe9\x03\n" +
+	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\x12\x17\n" +
+	"\amove_to\x18P \x01(\tR\x06moveTo\"\xe9\x03\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +

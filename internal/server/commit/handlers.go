@@ -172,11 +172,18 @@ func (s *streamSink) send(finished []*attempt) (isSent bool) {
 }
 
 func (s *streamSink) writeResponse(response *api.AppendResponse) (isSent bool) {
+	s.queue.markIfSlow(response)
 	isSent, err := s.conn.TryWriteMessage(transport.FrameAppendResponse, response)
 	if err != nil {
 		s.conn.Close()
 	}
 	return isSent || err != nil
+}
+
+func (q *Queue) markIfSlow(response *api.AppendResponse) {
+	if name := q.shard.FindFasterReplica(); name != "" {
+		response.MoveTo, response.IsSlow = name, true
+	}
 }
 
 // chooseDestination returns the node to which the stream should move now, or "".
@@ -235,6 +242,7 @@ func (q *Queue) Append(ctx context.Context, request *api.AppendRequest) (*api.Ap
 	select {
 	case <-sink.isComplete:
 		response := q.buildResponse(sink.attempts)
+		q.markIfSlow(response)
 		for i, finished := range sink.attempts {
 			if response.Results[i].Outcome == api.Outcome_OUTCOME_SAVED {
 				response.Results[i].ChainHash = finished.result.ChainHash[:]

@@ -76,6 +76,8 @@ func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node:
 
 func (*fakeShard) FindDestination() string { return "" }
 
+func (*fakeShard) FindFasterReplica() string { return "" }
+
 func (s *fakeShard) Submit(submissions []replica.Submission) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

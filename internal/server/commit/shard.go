@@ -51,6 +51,8 @@ type Target interface {
 	GetLeaderHint() *api.LeaderHint
 	// FindDestination returns the name of the node to which one append stream should move, or "".
 	FindDestination() string
+	// FindFasterReplica returns the name of the node to which a writer should move at once, or "".
+	FindFasterReplica() string
 }
 
 // Statistics counts a queue's results by outcome. Overloaded refusals are part of RefusedCount.

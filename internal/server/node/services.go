@@ -68,7 +68,7 @@ func (s *appendService) GetLeader(ctx context.Context, request *connect.Request[
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.Msg.WaitMs)*time.Millisecond, maxLeaderWait))
 	defer cancel()
-	return newResponse(&api.GetLeaderResponse{Leader: hosted.WaitForLeader(ctx, request.Msg.AfterTerm)}, nil)
+	return newResponse(&api.GetLeaderResponse{Leader: hosted.WaitForLeader(ctx, request.Msg.AfterTerm), MoveTo: hosted.FindFasterReplica()}, nil)
 }
 
 // GetWriterState implements apiconnect.AppendServiceHandler.

@@ -118,7 +118,7 @@ func (r *Replica) tickFollower() {
 
 func (r *Replica) forgetFailedLeader() {
 	if r.leader != raft.None && !r.isLeader() &&
-		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.now.Monotonic-r.election.leaderHeardAt > leaderSilenceTimeout) {
+		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.isTooSlowToLead(r.leader) || r.now.Monotonic-r.election.leaderHeardAt > leaderSilenceTimeout) {
 		r.forgetLeader()
 	}
 }

@@ -23,6 +23,8 @@ type HeadConfig struct {
 	// Signer is the node's key.
 	Signer *entry.Signer
 	Logger *slog.Logger
+	// Monitor, if not nil, is told how far the peers' signatures trail the majority's.
+	Monitor *Monitor
 }
 
 // HeadEffects is the output of a HeadCollector method.
@@ -56,6 +58,7 @@ type HeadCollector struct {
 	publishedSize uint64
 	// signedSizes holds the size of each peer's latest signature.
 	signedSizes map[NodeID]uint64
+	times       headTimes
 	// needsRepublish is true if the head at publishedSize should be signed by a new active set.
 	needsRepublish bool
 	// conflictSize is the last size at which a different root was logged; the next is twice as large.
@@ -168,6 +171,7 @@ func (m *HeadMessage) Deliver() HeadEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.signedSizes[from] = head.size
+	c.clearLag(from)
 	var effects HeadEffects
 	if m.needsReply {
 		effects.Messages = c.encodeLatest(false, from)
@@ -277,6 +281,7 @@ func (c *HeadCollector) publishSize(size uint64) *proof.Head {
 		}
 		if len(head.Signatures) == computeMajority(len(set.Nodes)) {
 			c.publishedSize, c.needsRepublish = size, false
+			c.reportLags(set)
 			for node, heads := range c.heads {
 				index, _ := findHead(heads, size)
 				c.heads[node] = slices.Delete(heads, 0, index)

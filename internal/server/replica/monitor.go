@@ -46,9 +46,11 @@ const (
 type Peer struct {
 	// IsAlive is true while traffic flows in both directions.
 	IsAlive bool
-	// DeclinesLeadership is true if the node is draining, stopping or out of disk space.
+	// DeclinesLeadership is true if the node is draining, stopping or out of disk space, or was slow recently.
 	DeclinesLeadership bool
-	Space              SpaceLevel
+	// IsSlow is true while any of the node's replicas is slow.
+	IsSlow bool
+	Space  SpaceLevel
 	// StreamCount is the number of the node's append streams.
 	StreamCount int
 	// Session increases whenever messages to the node may have been lost.
@@ -56,6 +58,8 @@ type Peer struct {
 
 	// suspectsUs is true if the node's last ping said that it does not hear this node.
 	suspectsUs bool
+	// isLate is true while the link to the node is late; see minLateDelay.
+	isLate bool
 	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
 	clockOffset int64
 }
@@ -66,6 +70,7 @@ type peerRecord struct {
 	silence     time.Duration
 	// jitter is the longest recent delay of the peer's traffic or of this node's ticks.
 	jitter time.Duration
+	link   linkDelay
 }
 
 func (p *peerRecord) isHeard() bool { return p.isConnected && p.silence < minSilenceTimeout+2*p.jitter }
@@ -92,6 +97,7 @@ type Monitor struct {
 	space              SpaceLevel
 	streamCount        int
 	lastTick           time.Duration
+	slowness           slownessState
 }
 
 // NewMonitor returns the Monitor of node self. A peer is dead until its first ping.
@@ -105,7 +111,7 @@ func NewMonitor(self NodeID, clock Clock) *Monitor {
 	}
 }
 
-// GetChanges returns a channel that is signalled after an exported field of any Peer, other than Space and StreamCount, has changed.
+// GetChanges returns a channel that is signalled after the liveness, speed, Session or DeclinesLeadership of any Peer has changed.
 // The receiver calls [Replica.Tick] on every replica.
 func (m *Monitor) GetChanges() <-chan struct{} { return m.changes }
 
@@ -114,13 +120,15 @@ func (m *Monitor) GetPeer(node NodeID) Peer {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if node == m.self {
-		return Peer{IsAlive: true, DeclinesLeadership: m.declinesLeadership, Space: m.space, StreamCount: m.streamCount}
+		return Peer{IsAlive: true, DeclinesLeadership: m.isDeclining(), IsSlow: m.slowness.slowReplicaCount > 0, Space: m.space, StreamCount: m.streamCount}
 	}
 	if peer := m.peers[node]; peer != nil {
 		return peer.Peer
 	}
 	return Peer{}
 }
+
+func (m *Monitor) isDeclining() bool { return m.declinesLeadership || m.slowness.isHeld }
 
 // GetLatestTime returns the earliest time, in Unix microseconds, that the clocks of a majority of nodes have not
 // passed. If fewer are alive, no such time is known, and it returns math.MaxInt64.
@@ -151,15 +159,16 @@ func (m *Monitor) EncodePing(to NodeID) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	peer := m.peers[to]
-	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.declinesLeadership, m.space == SpaceBelowReserve, m.space == SpaceExhausted, reservedFlag, reservedFlag)
+	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.isDeclining(), m.space == SpaceBelowReserve, m.space == SpaceExhausted,
+		reservedFlag, reservedFlag, peer != nil && peer.link.exceedsLimit, m.slowness.slowReplicaCount > 0)
 	return appendNumbers(ping, uint64(m.clock().Wall), uint64(m.streamCount))
 }
 
 // ReceivePing processes the result of another node's EncodePing.
 func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
-	var suspectsUs, declinesLeadership, isBelowReserve, isExhausted, hasReservedFlag bool
+	var suspectsUs, declinesLeadership, isBelowReserve, isExhausted, hasReservedFlag, findsUsLate, isSlow bool
 	d := newDecoder(ping)
-	d.readFlags(&suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, new(bool), &hasReservedFlag)
+	d.readFlags(&suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, new(bool), &hasReservedFlag, &findsUsLate, &isSlow)
 	if !hasReservedFlag {
 		d.Fail("the node runs a release that cannot evaluate conditions; upgrade it")
 	}
@@ -169,7 +178,8 @@ func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 	} else if isBelowReserve {
 		space = SpaceBelowReserve
 	}
-	clockOffset := int64(d.ReadUvarint()) - m.clock().Monotonic.Microseconds()
+	wallTime := int64(d.ReadUvarint())
+	clockOffset := wallTime - m.clock().Monotonic.Microseconds()
 	streamCount := int(min(d.ReadUvarint(), math.MaxInt32))
 	if err := d.Finish(); err != nil {
 		return fmt.Errorf("decode ping from node %d: %w", from, err)
@@ -178,6 +188,8 @@ func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 		peer.endSilence()
 		peer.isConnected, peer.Space, peer.StreamCount = true, space, streamCount
 		peer.suspectsUs, peer.DeclinesLeadership, peer.clockOffset = suspectsUs, declinesLeadership, clockOffset
+		peer.link.findsUsLate, peer.IsSlow = findsUsLate || suspectsUs, isSlow
+		peer.link.recordPing(wallTime, clockOffset)
 	})
 	return nil
 }
@@ -190,7 +202,7 @@ func (m *Monitor) ObserveTraffic(from NodeID) {
 
 // ReportDisconnect records a broken connection. The node is dead until its next ping.
 func (m *Monitor) ReportDisconnect(node NodeID) {
-	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected = false })
+	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected, peer.link.lastPingTime = false, 0 })
 }
 
 // ReportLoss records that frames for a node were dropped, or that a new connection replaced one.
@@ -230,6 +242,10 @@ func (m *Monitor) Tick() {
 	now := m.clock().Monotonic
 	elapsed, delay := min(now-m.lastTick, 2*PingInterval), now-m.lastTick-PingInterval
 	m.lastTick = now
+	if m.slowness.advanceTime(elapsed); m.slowness.isHeld && m.slowness.slowReplicaCount == 0 && now >= m.slowness.heldUntil {
+		m.slowness.isHeld = false
+		m.changes.Notify()
+	}
 	for _, peer := range m.peers {
 		before := peer.Peer
 		if peer.isHeard() {
@@ -237,6 +253,7 @@ func (m *Monitor) Tick() {
 			peer.recordDelay(delay)
 		}
 		peer.silence += elapsed
+		peer.link.advanceTime(now, elapsed, m.slowness.getLagLimit())
 		m.publishPeer(peer, before)
 	}
 }
@@ -246,7 +263,7 @@ func (m *Monitor) updatePeer(node NodeID, update func(*peerRecord)) {
 	defer m.mutex.Unlock()
 	peer := m.peers[node]
 	if peer == nil {
-		peer = &peerRecord{jitter: maxJitter}
+		peer = &peerRecord{jitter: maxJitter, link: linkDelay{lags: map[string]signatureLag{}}}
 		m.peers[node] = peer
 	}
 	before := peer.Peer
@@ -259,7 +276,11 @@ func (m *Monitor) publishPeer(peer *peerRecord, before Peer) {
 	if peer.IsAlive != before.IsAlive {
 		peer.Session++
 	}
-	if peer.Session != before.Session || peer.DeclinesLeadership != before.DeclinesLeadership {
+	if !peer.isHeard() || !peer.link.exceedsLimit && !peer.link.findsUsLate {
+		peer.link.lateTickCount = 0
+	}
+	peer.isLate = peer.link.lateTickCount >= minLateTickCount
+	if peer.Session != before.Session || peer.isLate != before.isLate || peer.IsSlow != before.IsSlow || peer.DeclinesLeadership != before.DeclinesLeadership {
 		m.changes.Notify()
 	}
 }

@@ -90,7 +90,8 @@ type localState struct {
 	random *rand.Rand
 	now    Time
 	// peers caches the Monitor's view of the nodes in the placement and the membership.
-	peers []peerView
+	peers  []peerView
+	isSlow bool
 
 	state      durableState
 	log        memoryLog
@@ -166,6 +167,7 @@ func (r *Replica) Tick() {
 	}
 	r.now = r.config.Clock()
 	r.refreshPeers()
+	r.setSlow(r.hasLateMajority())
 	r.queryReports()
 	r.tickRecovery()
 	if r.isLeader() {
@@ -262,6 +264,7 @@ func (r *Replica) Close() {
 	r.stopRaft()
 	r.dropQueuedBatches()
 	r.finishRecovery(entry.Errorf(entry.CodeClosed, "node %d closed the replica", r.config.Node), 0)
+	r.setSlow(false)
 	r.isClosed = true
 }
 

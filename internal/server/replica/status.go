@@ -38,6 +38,8 @@ type Status struct {
 	// Leader is 0 if the replica knows of none.
 	Leader                   NodeID
 	IsLeader, AcceptsAppends bool
+	// IsSlow is true while a majority of the other replicas would answer appends much sooner.
+	IsSlow bool
 	// CanServe must be true for the node to serve this replica's records and heads.
 	CanServe         bool
 	Voters, Learners []NodeID
@@ -58,7 +60,7 @@ type Status struct {
 type statusSummary struct {
 	id, generation, term, leader, membershipVersion, activeSet uint64
 	state                                                      State
-	acceptsAppends, canServe, needsRecover                     bool
+	acceptsAppends, canServe, needsRecover, isSlow             bool
 	answerCount                                                int
 }
 
@@ -74,6 +76,7 @@ func (r *Replica) summarizeStatus() statusSummary {
 		acceptsAppends:    r.acceptsAppends(),
 		canServe:          r.canServe(),
 		needsRecover:      r.reports.needsRecover(),
+		isSlow:            r.shedsWriters(),
 		answerCount:       len(r.reports.answers),
 	}
 }
@@ -97,6 +100,7 @@ func (r *Replica) GetStatus() Status {
 		Voters:          listNodesOf(r.membership.voters),
 		Learners:        listNodesOf(r.membership.learners),
 		ActiveSet:       summary.activeSet,
+		IsSlow:          summary.isSlow,
 		NeedsRecover:    summary.needsRecover,
 	}
 	if status.State == StateUnconfirmed {

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -59,13 +60,14 @@ func (t *commitTarget) Submit(submissions []replica.Submission) {
 // failure delays them. Many are spread evenly, because one machine cannot take their packets.
 func (t *commitTarget) FindDestination() string {
 	current, limit := t.status.Load(), t.env.MaxLeaderStreams
-	if !current.IsLeader && current.Leader != 0 && 2*t.env.Monitor.GetPeer(current.Leader).StreamCount < limit {
+	followsHealthyLeader := !current.IsLeader && current.Leader != 0 && !t.env.Monitor.GetPeer(current.Leader).DeclinesLeadership
+	if followsHealthyLeader && 2*t.env.Monitor.GetPeer(current.Leader).StreamCount < limit {
 		return (*Runner)(t).getNodeName(current.Leader)
 	}
 	ownCount := t.env.Monitor.GetPeer(t.env.Self).StreamCount
 	// The leaders of many quiet shards are spread already, and forwarding would add a round to each append.
 	if t.tasks.UsesRounds() {
-		if !current.IsLeader && current.Leader != 0 && t.env.Monitor.GetPeer(current.Leader).StreamCount <= 2*ownCount {
+		if followsHealthyLeader && t.env.Monitor.GetPeer(current.Leader).StreamCount <= 2*ownCount {
 			return (*Runner)(t).getNodeName(current.Leader)
 		}
 		return ""
@@ -81,6 +83,24 @@ func (t *commitTarget) FindDestination() string {
 		}
 	}
 	return name
+}
+
+// FindFasterReplica implements commit.Target.
+func (t *commitTarget) FindFasterReplica() string { return (*Runner)(t).FindFasterReplica() }
+
+// FindFasterReplica returns the name of a random replica that is not slow if this one is, and otherwise "".
+func (s *Runner) FindFasterReplica() string {
+	current := s.status.Load()
+	if !current.IsSlow {
+		return ""
+	}
+	// A node that this one cannot reach may still be reachable for the writer.
+	for _, index := range rand.Perm(len(current.Voters)) {
+		if node := current.Voters[index]; node != s.env.Self && !s.env.Monitor.GetPeer(node).IsSlow {
+			return s.getNodeName(node)
+		}
+	}
+	return ""
 }
 
 func (t *commitTarget) isCaughtUp(node replica.NodeID) bool {

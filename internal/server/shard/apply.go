@@ -55,6 +55,7 @@ func (s *Runner) recordLoad(records []verifier.Record) {
 
 func (s *Runner) observeStages(times *commit.StageTimes) {
 	s.env.ObserveStages(times)
+	s.env.Monitor.RecordLatency(times[commit.StageRespond])
 	s.tasks.RecordLatency(times[commit.StageRespond] - times[commit.StageQueue])
 }
 

@@ -39,7 +39,7 @@ type headState struct {
 // initializeHeads restores the head that the last sync stored, so that a shard without a majority
 // still serves the records below it.
 func (s *Runner) initializeHeads(origin string, placement replica.Placement, note []byte) error {
-	s.heads.collector = replica.NewHeadCollector(replica.HeadConfig{Node: s.env.Self, Origin: origin, Signer: s.env.Signer, Logger: s.logger})
+	s.heads.collector = replica.NewHeadCollector(replica.HeadConfig{Node: s.env.Self, Origin: origin, Signer: s.env.Signer, Logger: s.logger, Monitor: s.env.Monitor})
 	s.heads.placement, s.heads.sessions = placement, map[replica.NodeID]uint64{}
 	if len(note) == 0 {
 		return nil

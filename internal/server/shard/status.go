@@ -192,6 +192,13 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 		}
 		problems = append(problems, problem)
 	}
+	if current.IsSlow {
+		problems = append(problems, &api.Problem{
+			Code:    "slow_replica",
+			Message: fmt.Sprintf("the replica of %s on node %s trails the majority, so it passes its writers and the leadership to the others", s.name, s.getNodeName(s.env.Self)),
+			Remedy:  "check this node's CPU, disk and links; it takes writers again once it keeps up",
+		})
+	}
 	if salvaged := s.store.GetSalvagedPosition(); current.Leader == 0 && salvaged > current.AppliedPosition {
 		problems = append(problems, &api.Problem{
 			Code:    "store_damaged",

@@ -88,6 +88,11 @@ func (c *cluster) addProcess(name string) *process {
 
 // startCluster returns when every replica votes.
 func startCluster(t *testing.T) *cluster {
+	return startClusterWith(t, nodeCount, func(*node.Config) {})
+}
+
+// startClusterWith starts count nodes, of which nodeCount hold the shard.
+func startClusterWith(t *testing.T, count int, configureNode func(*node.Config)) *cluster {
 	c := &cluster{t: t, logger: slog.New(slog.NewTextHandler(t.Output(), nil)), nodeConfigs: map[*process]node.Config{}}
 	transport.Network, c.network.WindowBytes = c, math.MaxInt
 	directory := t.TempDir()
@@ -98,7 +103,7 @@ func startCluster(t *testing.T) *cluster {
 		}
 		testutil.RequireNoError(t, os.RemoveAll(markerDirectory))
 	})
-	c.createCountry(directory, markerDirectory)
+	c.createCountry(directory, markerDirectory, count, configureNode)
 	c.clientOptions = testutil.Must(client.LoadOptions(testutil.Must(client.LoadConfig(filepath.Join(directory, provision.ConfigFileName)))))
 	for _, member := range c.nodes {
 		c.startNode(member)
@@ -108,9 +113,9 @@ func startCluster(t *testing.T) *cluster {
 	return c
 }
 
-func (c *cluster) createCountry(directory, markerDirectory string) {
+func (c *cluster) createCountry(directory, markerDirectory string, count int, configureNode func(*node.Config)) {
 	topology := provision.Topology{Country: country, Shards: []string{string(shard)}}
-	for number := 1; number <= nodeCount; number++ {
+	for number := 1; number <= count; number++ {
 		member := c.addProcess(fmt.Sprintf("node-%d", number))
 		c.nodes = append(c.nodes, member)
 		topology.Nodes = append(topology.Nodes, provision.NodeSpec{Name: member.name, Address: member.GetListenAddress().String(), FailureDomain: member.name})
@@ -119,6 +124,7 @@ func (c *cluster) createCountry(directory, markerDirectory string) {
 		Directory: directory, Topology: topology, Roots: entry.NewRoots(1, entry.GenerateSigner().GetPublicKey()),
 		ConfigureNode: func(config *node.Config) {
 			config.MarkerDirectory, config.ReserveBytes, config.EgressBytesPerSecond = markerDirectory, 1, egressBytesPerSecond
+			configureNode(config)
 		},
 	}))
 	for index, member := range c.nodes {

@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A replica is slow if its links to a majority of the voters are late or dead. A link is late if either
+// end receives the other's pings late, or its head signatures long after a majority's. Only a
+// minority is treated as slow, so an overload of the whole shard moves no writer
+// (journal/decisions/slow-replicas.md).
+const (
+	// A ping is late from minLateDelay on, and a signature only from twice the typical latency of an append too.
+	// Either counts once it has lasted minLateTickCount ticks, which a single stall does not, and
+	// until it has fallen to half of its limit.
+	minLateDelay     = 100 * time.Millisecond
+	minLateTickCount = 4
+	// The typical latency changes by at most one latencySlewRatio-th of the time that passes, so the
+	// delay of a slow replica outgrows it.
+	latencySlewRatio = 10
+	// Two clocks drift apart by less than one clockDriftRatio-th of the time that passes.
+	clockDriftRatio = 1000
+	// lagRetention is how long the lag of a peer's signatures counts after the shard's last head.
+	lagRetention = time.Second
+	// A node declines leadership and writers for minSlowHold after it was slow, and twice as long, up to
+	// maxSlowHold, after each relapse within maxSlowHold. That bounds the rate of handovers and moves.
+	minSlowHold = 2 * time.Second
+	maxSlowHold = 32 * time.Second
+)
+
+// linkDelay is what a Monitor has measured of one peer.
+type linkDelay struct {
+	// lastPingTime is the peer's wall clock in its last ping. maxClockOffset is the Peer.clockOffset of the
+	// fastest ping, and pingDelay how much longer the last one took.
+	lastPingTime, maxClockOffset int64
+	pingDelay                    time.Duration
+	// lags has the shards, by origin, in which the peer's signatures trail by at least minLateDelay/2.
+	lags map[string]signatureLag
+	// exceedsLimit is this node's verdict on the peer's delay, and findsUsLate the peer's on this node's.
+	exceedsLimit, findsUsLate bool
+	lateTickCount             int
+}
+
+type signatureLag struct{ duration, reportedAt time.Duration }
+
+func (l *linkDelay) recordPing(wallTime, clockOffset int64) {
+	// A clock that was set back is no delay.
+	if l.lastPingTime == 0 || wallTime < l.lastPingTime || clockOffset > l.maxClockOffset {
+		l.maxClockOffset = clockOffset
+	}
+	l.lastPingTime, l.pingDelay = wallTime, time.Duration(l.maxClockOffset-clockOffset)*time.Microsecond
+}
+
+func (l *linkDelay) advanceTime(now, elapsed, lagLimit time.Duration) {
+	l.maxClockOffset -= (elapsed / clockDriftRatio).Microseconds()
+	maps.DeleteFunc(l.lags, func(_ string, lag signatureLag) bool { return now-lag.reportedAt > lagRetention })
+	pingLimit := minLateDelay
+	if l.exceedsLimit {
+		pingLimit, lagLimit = pingLimit/2, lagLimit/2
+	}
+	l.exceedsLimit = l.pingDelay > pingLimit
+	for _, lag := range l.lags {
+		l.exceedsLimit = l.exceedsLimit || lag.duration > lagLimit
+	}
+	l.lateTickCount++
+}
+
+// slownessState is what a Monitor knows of its own node's speed.
+type slownessState struct {
+	// typicalLatency approaches latencySample, the highest latency in the last tick that had any.
+	typicalLatency, latencySample time.Duration
+	hasNewSample                  bool
+	// slowReplicaCount counts the node's slow replicas.
+	slowReplicaCount int
+	// The node declines leadership while isHeld, which ends at heldUntil if no replica is slow.
+	isHeld                  bool
+	heldUntil, holdDuration time.Duration
+}
+
+func (s *slownessState) getLagLimit() time.Duration { return max(minLateDelay, 2*s.typicalLatency) }
+
+func (s *slownessState) advanceTime(elapsed time.Duration) {
+	maxChange := elapsed / latencySlewRatio
+	s.typicalLatency += min(max(s.latencySample-s.typicalLatency, -maxChange), maxChange)
+	s.hasNewSample = false
+}
+
+// RecordLatency records the time from the arrival of an append at this node to its receipt.
+func (m *Monitor) RecordLatency(latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s := &m.slowness; !s.hasNewSample || latency > s.latencySample {
+		s.latencySample, s.hasNewSample = latency, true
+	}
+}
+
+func (m *Monitor) reportLag(node NodeID, origin string, lag signatureLag) {
+	m.updatePeer(node, func(peer *peerRecord) {
+		if delete(peer.link.lags, origin); lag.duration >= minLateDelay/2 {
+			peer.link.lags[origin] = lag
+		}
+	})
+}
+
+// addSlowReplicas changes the number of this node's slow replicas, and restarts the time in which it declines leadership.
+func (m *Monitor) addSlowReplicas(count int, now time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s := &m.slowness
+	if !s.isHeld {
+		if now-s.heldUntil > maxSlowHold {
+			s.holdDuration = 0
+		}
+		s.isHeld, s.holdDuration = true, min(max(2*s.holdDuration, minSlowHold), maxSlowHold)
+	}
+	if s.slowReplicaCount == 0 || s.slowReplicaCount+count == 0 {
+		m.changes.Notify()
+	}
+	s.slowReplicaCount, s.heldUntil = s.slowReplicaCount+count, now+s.holdDuration
+}
+
+func (s *localState) setSlow(isSlow bool) {
+	if isSlow && !s.isSlow {
+		s.config.Monitor.addSlowReplicas(1, s.now.Monotonic)
+	} else if !isSlow && s.isSlow {
+		s.config.Monitor.addSlowReplicas(-1, s.now.Monotonic)
+	}
+	s.isSlow = isSlow
+}
+
+// hasLateMajority reports whether this voter has a late link to a voter, and late or dead ones to a majority.
+func (s *localState) hasLateMajority() bool {
+	isLate := func(id uint64) bool { return s.getPeer(getNode(id)).isLate }
+	return s.isVoter() && slices.ContainsFunc(s.membership.voters, isLate) &&
+		s.membership.hasQuorumOf(func(id uint64) bool { return isLate(id) || !s.getPeer(getNode(id)).IsAlive })
+}
+
+// shedsWriters reports whether this replica is slow and a majority is not. With a link that delays both
+// of its ends, or an overload that delays everyone, no writer gains from a move.
+func (s *localState) shedsWriters() bool {
+	return s.isSlow && s.membership.hasQuorumOf(func(id uint64) bool { return getNode(id) != s.config.Node && !s.getPeer(getNode(id)).IsSlow })
+}
+
+// isTooSlowToLead reports whether the node of id is slow and a live majority is not. That majority then elects
+// a leader as if the node were dead, because a transfer would have to wait for the slow node's backlog.
+func (s *localState) isTooSlowToLead(id uint64) bool {
+	return s.getPeer(getNode(id)).IsSlow && s.membership.hasQuorumOf(func(voter uint64) bool {
+		peer := s.getPeer(getNode(voter))
+		return peer.IsAlive && !peer.IsSlow
+	}) && slices.ContainsFunc(s.membership.voters, func(voter uint64) bool {
+		peer := s.getPeer(getNode(voter))
+		return peer.IsAlive && !peer.DeclinesLeadership
+	})
+}
+
+// headTimes records when a majority signed each size, at most once in each PingInterval.
+type headTimes []headTime
+
+type headTime struct {
+	size     uint64
+	signedAt time.Duration
+}
+
+// maxHeadTimes bounds headTimes, and so the lag that it can measure.
+const maxHeadTimes = 256
+
+// addHead reports whether it recorded size.
+func (h *headTimes) addHead(size uint64, now time.Duration) bool {
+	if count := len(*h); count > 0 && now-(*h)[count-1].signedAt < PingInterval {
+		return false
+	}
+	*h = append((*h)[max(len(*h)+1-maxHeadTimes, 0):], headTime{size, now})
+	return true
+}
+
+// findFirstAbove returns the index of the first head that is larger than size, or len(h).
+func (h headTimes) findFirstAbove(size uint64) int {
+	index, _ := slices.BinarySearchFunc(h, size+1, func(head headTime, size uint64) int { return cmp.Compare(head.size, size) })
+	return index
+}
+
+// reportLags tells the Monitor how long ago a majority of set signed the first head that each peer has not.
+func (c *HeadCollector) reportLags(set ReplicaSet) {
+	monitor := c.config.Monitor
+	if monitor == nil {
+		return
+	}
+	now := monitor.clock().Monotonic
+	if !c.times.addHead(c.publishedSize, now) {
+		return
+	}
+	firstNeeded := len(c.times) - 1
+	for _, node := range set.Nodes {
+		if size := c.signedSizes[node]; size > 0 && node != c.config.Node {
+			lag, index := signatureLag{reportedAt: now}, c.times.findFirstAbove(size)
+			if firstNeeded = min(firstNeeded, index); index < len(c.times) {
+				lag.duration = now - c.times[index].signedAt
+			}
+			monitor.reportLag(node, c.config.Origin, lag)
+		}
+	}
+	c.times = slices.Delete(c.times, 0, firstNeeded)
+}
+
+// clearLag withdraws the lag of a peer that has caught up after the shard's last head.
+func (c *HeadCollector) clearLag(node NodeID) {
+	if len(c.times) > 1 && c.signedSizes[node] >= c.publishedSize {
+		c.config.Monitor.reportLag(node, c.config.Origin, signatureLag{})
+	}
+}

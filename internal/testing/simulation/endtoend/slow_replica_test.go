@@ -1,0 +1,164 @@
+package endtoend
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+// latencyRecorder runs Writers in an open loop, and records the latency of each append.
+type latencyRecorder struct {
+	*cluster
+	// stop returns once every append has its result.
+	stop func()
+
+	mutex     sync.Mutex
+	latencies map[time.Time]time.Duration
+}
+
+// recordLatencies starts count Writers. Each appends payloadBytes at random times, on average once in each interval.
+func (c *cluster) recordLatencies(seed byte, count int, interval time.Duration) *latencyRecorder {
+	ctx, cancel := context.WithCancel(context.Background())
+	var goroutines sync.WaitGroup
+	r := &latencyRecorder{cluster: c, latencies: map[time.Time]time.Duration{}, stop: func() {
+		cancel()
+		goroutines.Wait()
+	}}
+	c.t.Cleanup(r.stop)
+	for index := range count {
+		added, logClient := c.startClient(fmt.Sprintf("writer-%d", index), c.grantNewKey(entry.PermissionAppend))
+		goroutines.Go(func() {
+			source, writer := rand.NewChaCha8([32]byte{seed, byte(index)}), logClient.NewWriter(shard, client.WriterOptions{Timeout: client.DefaultTimeout})
+			defer writer.Close()
+			for wait.Sleep(ctx, time.Duration(source.Uint64()%uint64(2*interval))) {
+				payload, startTime := make([]byte, payloadBytes), time.Now()
+				_, _ = source.Read(payload) // It never fails.
+				// It fails only after ctx has ended.
+				_ = writer.AppendAsync(ctx, []entry.Event{{Type: "scan", Key: []byte(added.name), Payload: payload}}, func(result client.Result) {
+					if result.Err != nil {
+						c.t.Errorf("an append of %s is %s: %v", added.name, result.Outcome, result.Err)
+					}
+					r.addLatency(startTime)
+				})
+			}
+			_ = writer.Flush(context.Background()) // It fails only when its context ends.
+		})
+	}
+	return r
+}
+
+func (r *latencyRecorder) addLatency(startTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latencies[startTime] = time.Since(startTime)
+}
+
+// requireLatencyBelow checks the appends that started at or after startTime.
+func (r *latencyRecorder) requireLatencyBelow(description string, startTime time.Time, limit time.Duration) {
+	r.t.Helper()
+	r.stop()
+	var maxLatency, offset time.Duration
+	for appendTime, latency := range r.latencies {
+		if !appendTime.Before(startTime) && latency > maxLatency {
+			maxLatency, offset = latency, appendTime.Sub(startTime)
+		}
+	}
+	if r.t.Logf("the highest latency %s is %s, after %s", description, maxLatency, offset); maxLatency == 0 || maxLatency >= limit {
+		r.t.Errorf("expected a latency above 0 and below %s", limit)
+	}
+}
+
+// limitLinksFrom limits what source sends to each of targets until ctx ends.
+func limitLinksFrom(ctx context.Context, source *process, targets []*process, bytesPerSecond float64) {
+	for _, target := range targets {
+		source.LimitLink(target.Machine, bytesPerSecond)
+		context.AfterFunc(ctx, func() { source.RemoveLinkLimit(target.Machine) })
+	}
+}
+
+// listSlowNodes returns the nodes that the status names in a slow_replica problem of the shard.
+func (c *cluster) listSlowNodes() (names []string) {
+	status := testutil.Must(operator.GetShardStatus(c.t.Context(), c.administrator, shard))
+	for _, member := range c.nodes {
+		if strings.Contains(fmt.Sprint(status), "on node "+member.name+" trails") {
+			names = append(names, member.name)
+		}
+	}
+	return names
+}
+
+func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
+	const (
+		recoveryTime = 1500 * time.Millisecond
+		normalLatency = 50 * time.Millisecond
+		// cutBytesPerSecond delivers nothing during a test.
+		cutBytesPerSecond, slowBytesPerSecond = 0.01, 15_000
+	)
+	for seed, fault := range []struct {
+		name   string
+		inject func(ctx context.Context, c *cluster, slow, other *process)
+	}{
+		{"egress", func(ctx context.Context, c *cluster, slow, _ *process) {
+			limitLinksFrom(ctx, slow, c.nodes, 2*slowBytesPerSecond)
+		}},
+		{"ingress", func(ctx context.Context, c *cluster, slow, _ *process) {
+			for _, source := range c.nodes {
+				limitLinksFrom(ctx, source, []*process{slow}, slowBytesPerSecond)
+			}
+		}},
+		{"one-way cut", func(ctx context.Context, _ *cluster, slow, other *process) {
+			limitLinksFrom(ctx, other, []*process{slow}, cutBytesPerSecond)
+		}},
+	} {
+		for _, role := range []string{"follower", "leader"} {
+			t.Run(fault.name+" of the "+role, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startClusterWith(t, nodeCount, func(config *node.Config) { config.MaxLeaderStreams = 1 })
+					recorder := c.recordLatencies(byte(seed), 6, 60*time.Millisecond)
+					time.Sleep(time.Second)
+					slow := c.waitForLeader()
+					other := c.nodes[(slices.Index(c.nodes, slow)+1)%nodeCount]
+					if role == "follower" {
+						slow, other = other, slow
+					}
+					ctx, endFault := context.WithCancel(t.Context())
+					defer endFault()
+					faultTime := time.Now()
+					fault.inject(ctx, c, slow, other)
+					time.Sleep(3 * time.Second)
+					if fault.name == "ingress" {
+						if names := c.listSlowNodes(); !slices.Equal(names, []string{slow.name}) {
+							t.Errorf("the status names %q as slow, expected %s", names, slow.name)
+						}
+					}
+					endFault()
+					time.Sleep(time.Second)
+					if names := c.listSlowNodes(); len(names) > 0 {
+						t.Errorf("the status names %q as slow after the fault, expected none", names)
+					}
+					recorder.requireLatencyBelow("from the fault on", faultTime, recoveryTime)
+					recorder.requireLatencyBelow("after the recovery time", faultTime.Add(recoveryTime), normalLatency)
+					if role == "leader" {
+						c.waitUntil("the preferred leader leads again", func() bool {
+							time.Sleep(time.Second)
+							return c.waitForLeader() == slow
+						})
+					}
+				})
+			})
+		}
+	}
+}
