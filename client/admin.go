@@ -179,7 +179,7 @@ type GrantRequest struct {
 
 // IssueGrants is Grant for expiries that are computed from the present time, and so differ in a repeated call.
 func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants ...GrantRequest) []Result {
-	results, err := c.findEqualGrants(ctx, shard, grants)
+	results, err := c.FindEqualGrants(ctx, shard, grants)
 	if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
 		return slices.Repeat([]Result{newFailedResult(entry.AsError(err), false)}, len(grants))
 	}
@@ -198,9 +198,9 @@ func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants 
 	return results
 }
 
-// findEqualGrants returns the receipt of each grant that its key already holds from a grant of the
+// FindEqualGrants returns the receipt of each grant that its key already holds from a grant of the
 // Client's key, and a zero Result for the others.
-func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest) ([]Result, error) {
+func (c *Client) FindEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest) ([]Result, error) {
 	results := make([]Result, len(grants))
 	own, err := c.ListAcceptedGrants(ctx, shard, c.signer.GetPublicKey())
 	if err != nil {
@@ -232,7 +232,7 @@ func (c *Client) getGrantReceipt(ctx context.Context, shard entry.ShardName, hel
 	if err != nil {
 		return Result{}, err
 	}
-	if issued := record.Entry.NewGrant; issued == nil || issued.PublicKey != held.PublicKey {
+	if issued := record.Entry.NewGrant; issued == nil || issued.PublicKey != held.PublicKey && issued.PublicKey != held.PublicKey.DerivePendingKey() {
 		accepted, err := c.ListAcceptedGrants(ctx, shard, held.PublicKey)
 		if !slices.ContainsFunc(accepted, func(grant HeldGrant) bool { return grant.Position == held.Position }) {
 			return Result{}, err

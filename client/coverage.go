@@ -75,8 +75,11 @@ func (c *Client) checkShardGrants(ctx context.Context, shard entry.ShardName, ol
 		return err
 	}
 	var remaining []string
+	pendingKey := oldKey.DerivePendingKey()
 	for _, grant := range state.formerGrants {
-		if !slices.Equal(grant.GetPublicKey(), newKey[:]) {
+		if slices.Equal(grant.GetPublicKey(), pendingKey[:]) {
+			remaining = append(remaining, fmt.Sprintf("grant %d, a pending copy from an unfinished 'shard copy-grants'", grant.GetPosition()))
+		} else if !slices.Equal(grant.GetPublicKey(), newKey[:]) {
 			remaining = append(remaining, fmt.Sprintf("grant %d, rotated to key %x at position %d", grant.GetPosition(), grant.GetPublicKey(), grant.GetRotatedAt()))
 		}
 	}

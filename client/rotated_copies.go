@@ -19,7 +19,7 @@ type grantHolder struct {
 
 type rotatedGrant struct {
 	subject string
-	// keys has the first key and that of each rotation.
+	// keys has the first key, unless that is pending, and that of each rotation.
 	keys []entry.PublicKey
 }
 
@@ -44,7 +44,11 @@ func (c *Client) fetchRotatedGrants(ctx context.Context, shard entry.ShardName) 
 	}
 	for _, record := range records {
 		if issued := record.Entry.GetCreatedGrant(); issued != nil {
-			history[record.Position] = &rotatedGrant{issued.Subject, append([]entry.PublicKey{issued.PublicKey}, laterKeys[record.Position]...)}
+			keys := append([]entry.PublicKey{issued.PublicKey}, laterKeys[record.Position]...)
+			if issued.PublicKey.IsPending() {
+				keys = keys[1:]
+			}
+			history[record.Position] = &rotatedGrant{issued.Subject, keys}
 		}
 	}
 	return history, nil

@@ -315,7 +315,7 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 		}
 	}
 	if response.GetIsAcceptanceIncomplete() {
-		s.incompleteAcceptance = entry.Errorf(entry.CodeUnavailable, "shard %s reaches no replica of shard %s, which knows the grants that key %s has accepted",
+		s.incompleteAcceptance = entry.Errorf(entry.CodeUnavailable, "shard %s reaches no majority of shard %s, which knows the grants that key %s has accepted",
 			s.shard, s.shard.GetCountry(), s.publicKey)
 	}
 	for _, grant := range response.GetGrants() {

@@ -92,7 +92,7 @@ func (app *application) resolveCreationSource(ctx context.Context, countryOperat
 	if inherits {
 		app.printNotice("%s gets the grants of shard %s as well as those of %s", destination, countryOperator.Country, shard)
 	}
-	return shard, nil
+	return shard, operator.CheckCopySupported(ctx, app.logClient, countryOperator.Country)
 }
 
 // copyGrants copies the grants that the signing key has issued in shard, and names those that it skips.

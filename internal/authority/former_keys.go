@@ -61,10 +61,15 @@ func (s *State) hasFormerKey(grant *Grant, key entry.PublicKey) bool {
 }
 
 // CheckKeyReuse refuses a rotation that would return a grant to a key that it has lost, which would validate that
-// key's delayed entries after later ones. The rotation has passed CheckAction. This is no part of a verdict.
+// key's delayed entries after later ones. It likewise refuses the delayed activation of a pending copy.
+// The rotation has passed CheckAction. This is no part of a verdict.
 func (s *State) CheckKeyReuse(rotation *entry.Rotate) *entry.Error {
 	if grant := s.grants[rotation.Grant]; grant.PublicKey != rotation.PublicKey && s.hasFormerKey(grant, rotation.PublicKey) {
 		return entry.Errorf(entry.CodeInvalidKey, "grant %d has held key %s before; rotate it to a new key", rotation.Grant, rotation.PublicKey)
+	}
+	if history := s.keyHistories[rotation.Grant]; history != nil && history.keys[0].IsPending() && history.keys[0] == rotation.PublicKey.DerivePendingKey() &&
+		s.grants[rotation.Grant].PublicKey != rotation.PublicKey {
+		return entry.Errorf(entry.CodeInvalidKey, "grant %d was a pending copy for key %s, and has been rotated to another key", rotation.Grant, rotation.PublicKey)
 	}
 	return nil
 }

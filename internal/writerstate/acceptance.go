@@ -53,12 +53,13 @@ func (q *Query) findAccepted(history History) (_ []bool, isIncomplete bool, _ er
 	return result, isIncomplete, nil
 }
 
-// ListPins returns the pins that the request's key has in this shard, with the present keys of their issuers.
+// ListPins returns the pins that the request's key has in this shard, with the present keys of their issuers. Those of listWildcardPins are first.
 func (q *Query) ListPins(history History) (pins []*api.Pin, _ error) {
 	evidence, err := q.collectConsent(history)
 	if err != nil {
 		return nil, err
 	}
+	pins = evidence.listWildcardPins()
 	pinned, used := pinSet{}, evidence.listUsed()
 	for accepted, isAccepted := range evidence.findAccepted() {
 		// A pin matches a grant with any types and permissions.

@@ -37,6 +37,8 @@ type candidate struct {
 
 func (c *candidate) allowsEntries() bool { return c.issued.permissions != entry.PermissionRead }
 
+func (c *candidate) isSelfIssued() bool { return c.issued.signerKey == c.assigned.key }
+
 // pinSet has the issuers from which a key takes grants, by subject.
 type pinSet map[string]issuerSet
 
@@ -148,8 +150,8 @@ func (c *consent) findPinned() map[*candidate]bool {
 	for previousCount := -1; previousCount != len(isAccepted); {
 		previousCount = len(isAccepted)
 		for _, current := range c.candidates {
-			issuers, isOwn := pinned[current.issued.subject], current.issued.signerKey == current.assigned.key
-			if !isAccepted[current] && (isOwn || current.firstUse != 0 && !c.isPinned || issuers.containsSigner(current.issued) || issuers.containsSigner(current.assigned)) {
+			issuers := pinned[current.issued.subject]
+			if !isAccepted[current] && (current.isSelfIssued() || current.firstUse != 0 && !c.isPinned || issuers.containsSigner(current.issued) || issuers.containsSigner(current.assigned)) {
 				isAccepted[current] = true
 				pinned.addCandidate(current)
 			}

@@ -1,11 +1,16 @@
 package writerstate
 
 import (
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
+
+// anySubject is the subject of a pin from the country's shard that matches every subject. No grant has it.
+const anySubject = ""
 
 // isAssignedByOperator reports whether the root keys or the shard's creator, which every pin includes, gave current to the key.
 func (c *consent) isAssignedByOperator(current *candidate) bool {
@@ -18,18 +23,86 @@ func (c *consent) applyCountryPins(isAccepted map[*candidate]bool, fetchPins fun
 	undecided := slices.DeleteFunc(slices.Clone(c.candidates), func(current *candidate) bool {
 		return !current.isLive || !current.allowsEntries() || isAccepted[current]
 	})
-	if len(undecided) == 0 {
+	provisional := c.listProvisional(isAccepted)
+	if len(undecided) == 0 && len(provisional) == 0 {
 		return isAccepted, false
 	}
 	countryPins, err := fetchPins()
 	if err != nil || checkPins(countryPins) != nil {
 		c.rejectUnorderedSubjects(isAccepted, undecided, nil)
+		for _, current := range provisional {
+			isAccepted[current] = false
+		}
 		return isAccepted, true
 	}
 	c.pins = slices.Concat(c.pins, countryPins)
 	isAccepted = c.findAccepted()
 	c.rejectUnorderedSubjects(isAccepted, slices.DeleteFunc(undecided, func(current *candidate) bool { return !isAccepted[current] }), countryPins)
+	c.applyCountryDecision(isAccepted, countryPins)
 	return isAccepted, false
+}
+
+// listProvisional returns the live, unused candidates of isAccepted that the country's shard can overrule: all but those
+// from the operator, from the key itself, or from an issuer of a live grant that the key has used in the port.
+func (c *consent) listProvisional(isAccepted map[*candidate]bool) []*candidate {
+	if c.isPinned || c.allowsNewIssuer {
+		return nil
+	}
+	used := c.listUsed()
+	return slices.DeleteFunc(slices.Clone(c.candidates), func(current *candidate) bool {
+		if !isAccepted[current] || !current.isLive || !current.allowsEntries() || current.firstUse != 0 {
+			return true
+		}
+		return c.isAssignedByOperator(current) || current.isSelfIssued() || slices.ContainsFunc(used, func(other *candidate) bool {
+			return other.isLive && (other.issuers.containsSigner(current.issued) || other.issuers.containsSigner(current.assigned))
+		})
+	})
+}
+
+// applyCountryDecision accepts a provisional candidate, or any if the key has used none in the port, exactly if it matches
+// one of countryPins. Those are empty only if the key has never had a grant that allows entries in the country's shard.
+func (c *consent) applyCountryDecision(isAccepted map[*candidate]bool, countryPins []*api.Pin) {
+	if c.isPinned || len(countryPins) == 0 {
+		return
+	}
+	matchesWildcardPin := func(current *candidate) bool {
+		return slices.ContainsFunc(countryPins, func(pin *api.Pin) bool {
+			return pin.GetSubject() == anySubject && entry.PublicKey(pin.GetIssuer()) == current.assigned.signerKey
+		})
+	}
+	if len(c.listUsed()) == 0 {
+		for _, current := range c.candidates {
+			isAccepted[current] = isAccepted[current] || matchesWildcardPin(current)
+		}
+	}
+	country := consent{candidates: c.candidates, pins: countryPins, isPinned: true, creatorGrant: c.creatorGrant}
+	matchesSubjectPin := country.findPinned()
+	for _, current := range c.listProvisional(isAccepted) {
+		isAccepted[current] = matchesSubjectPin[current] || matchesWildcardPin(current)
+	}
+}
+
+// listWildcardPins returns a pin with anySubject for each issuer from which the key would accept a new subject in this shard.
+// The first has the zero key, for the root keys. The result is empty if the key would accept any issuer.
+func (c *consent) listWildcardPins() []*api.Pin {
+	used := c.listUsed()
+	deciding := used
+	if len(used) == 0 {
+		deciding = slices.DeleteFunc(slices.Clone(c.candidates), func(other *candidate) bool { return !other.allowsEntries() })
+	}
+	if c.isPinned || len(deciding) == 0 {
+		return nil
+	}
+	pins := []*api.Pin{{Issuer: make([]byte, len(entry.PublicKey{})), Subject: anySubject}}
+	for _, key := range slices.SortedFunc(maps.Keys(deciding[len(deciding)-1].issuers.keys), entry.PublicKey.Compare) {
+		issued := assignment{signerKey: key, signerGrant: math.MaxUint64, subject: anySubject, permissions: entry.AllPermissions, fields: &entry.Grant{Permissions: entry.AllPermissions}}
+		hypothetical := &candidate{tenure: tenure{assignedAt: math.MaxUint64}, assigned: issued, issued: issued, issuers: newIssuerSet(), isLive: true}
+		extended := consent{candidates: append(slices.Clip(c.candidates), hypothetical), creatorGrant: c.creatorGrant}
+		if extended.findAccepted()[hypothetical] {
+			pins = append(pins, &api.Pin{Issuer: key[:], Subject: anySubject})
+		}
+	}
+	return pins
 }
 
 // rejectUnorderedSubjects handles a subject that the key has used in the port and countryPins lack, and one of imported,

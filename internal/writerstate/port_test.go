@@ -1,7 +1,6 @@
 package writerstate_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -136,13 +135,85 @@ func TestPortRefusesAnUnsolicitedSoleGrantThatWasIssuedThere(t *testing.T) {
 	country.AppendCheckpoint()
 	port, key := country.OpenPort("nl/ams"), scanner.GetPublicKey()
 	port.GetInheritedWriter(otherBroker).Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: key, Subject: "forged", Permissions: entry.PermissionAppend}})
-	history := writerstate.History{Store: &logStore{log: port}, Index: &writerstate.Index{}, FetchCountryPins: func() ([]*api.Pin, error) {
+	if accepted := listAccepted(port, newPortHistory(port, country, key), key); len(accepted) > 0 {
+		t.Fatalf("the key accepts the unsolicited grants %v", accepted)
+	}
+}
+
+func newPortHistory(port, country *logtest.Log, key entry.PublicKey) writerstate.History {
+	return writerstate.History{Store: &logStore{log: port}, Index: &writerstate.Index{}, FetchCountryPins: func() ([]*api.Pin, error) {
 		query := testutil.Must(writerstate.NewQuery(country.CopyVerifier(), key, &api.GetWriterStateRequest{}))
 		return query.ListPins(writerstate.History{Store: &logStore{log: country}, Index: &writerstate.Index{}})
 	}}
-	var err error
-	if accepted := listAccepted(port, history, key); len(accepted) > 0 {
-		err = fmt.Errorf("the key accepts the unsolicited grants %v", accepted)
+}
+
+func issueAppendGrant(issuer *logtest.Writer, key entry.PublicKey, subject string) uint64 {
+	return issuer.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: key, Subject: subject, Permissions: entry.PermissionAppend}})
+}
+
+func TestPortAcceptsALateRenewalOnlyFromThePresentBroker(t *testing.T) {
+	for _, hasChangedBroker := range []bool{false, true} {
+		country := logtest.NewCountry(t, "nl").CreateShard("nl")
+		broker := country.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+		nextBroker := country.Admin.Delegate(entry.Grant{Subject: "next broker", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+		port, signer := country.OpenPort("nl/ams"), logtest.NewSigner("scanner")
+		portBroker, key := port.GetInheritedWriter(broker), signer.GetPublicKey()
+		for log, issuer := range map[*logtest.Log]*logtest.Writer{country: broker, port: portBroker} {
+			holder := log.NewWriter(issueAppendGrant(issuer, key, "gate-1"), signer)
+			holder.AppendEvent("scan", "box", "")
+			issuer.Revoke(holder)
+		}
+		if hasChangedBroker {
+			country.NewWriter(issueAppendGrant(nextBroker, key, "gate-2"), signer).AppendEvent("scan", "box", "")
+		}
+		renewal := issueAppendGrant(portBroker, key, "gate-1")
+		if accepted := listAccepted(port, newPortHistory(port, country, key), key); slices.Contains(accepted, renewal) == hasChangedBroker {
+			t.Errorf("hasChangedBroker is %t, the renewal is grant %d, and the accepted grants are %v", hasChangedBroker, renewal, accepted)
+		}
 	}
-	testutil.ExpectFailure(t, "accepts the unsolicited grants", err)
+}
+
+// The model is the country's shard, which gets the same grant as the port.
+func TestPortAndCountryShardAgreeOnANewGrant(t *testing.T) {
+	outcomeCounts := map[bool]int{}
+	for seed := range uint64(300) {
+		random, country := rand.New(rand.NewPCG(seed, 0)), logtest.NewCountry(t, "nl").CreateShard("nl")
+		signer, issuers := logtest.NewSigner("scanner"), []*logtest.Writer{country.Admin}
+		for _, subject := range []string{"terminal", "customs", "carrier"} {
+			issuers = append(issuers, country.Admin.Delegate(entry.Grant{Subject: subject, Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1}))
+		}
+		key, subjects := signer.GetPublicKey(), []string{"gate-1", "gate-2", "gate-3"}
+		var port *logtest.Log
+		if random.IntN(2) == 0 {
+			port = country.OpenPort("nl/ams")
+		}
+		hasSigned := false
+		for range 1 + random.IntN(3) {
+			issuer := issuers[random.IntN(3)]
+			holder := country.NewWriter(issueAppendGrant(issuer, key, subjects[random.IntN(2)]), signer)
+			if random.IntN(3) > 0 {
+				holder.AppendEvent("scan", "box", "")
+				hasSigned = true
+			}
+			if random.IntN(3) > 0 {
+				issuer.Revoke(holder)
+				country.AppendCheckpoint()
+			}
+		}
+		if port == nil {
+			port = country.OpenPort("nl/ams")
+		}
+		issuer, subject := issuers[1+random.IntN(3)], subjects[random.IntN(3)]
+		portGrant := issueAppendGrant(port.GetInheritedWriter(issuer), key, subject)
+		actual := slices.Contains(listAccepted(port, newPortHistory(port, country, key), key), portGrant)
+		countryGrant := issueAppendGrant(issuer, key, subject)
+		expected := slices.Contains(listAccepted(country, writerstate.History{Store: &logStore{log: country}, Index: &writerstate.Index{}}, key), countryGrant)
+		// For a key that has never signed, the port may refuse more.
+		if outcomeCounts[actual]++; actual != expected && (actual || hasSigned) {
+			t.Errorf("seed %d: acceptance in the port is %t, expected %t", seed, actual, expected)
+		}
+	}
+	if len(outcomeCounts) != 2 {
+		t.Errorf("outcomeCounts is %v, expected both outcomes", outcomeCounts)
+	}
 }

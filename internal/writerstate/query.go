@@ -42,6 +42,7 @@ type Query struct {
 	// targetIssuers has the issuers of each target that exists.
 	targetIssuers    map[uint64][]entry.Issuer
 	rotated          []entry.GrantState
+	pendingCopies    []verifier.Grant
 	openedAt         uint64
 	inheritedCreator uint64
 	revokedKey       *api.RevokedKey
@@ -84,7 +85,7 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "revoked_key has %d bytes, expected %d", len(request.RevokedKey), len(key))
 	}
 	if request.IncludeFormer {
-		q.rotated = state.ListRotatedGrants()
+		q.rotated, q.pendingCopies = state.ListRotatedGrants(), state.ListGrantsOf(key.DerivePendingKey())
 	}
 	return q, nil
 }
@@ -183,7 +184,13 @@ func (q *Query) listTargets(grant *verifier.Grant, isAccepted bool) (targets []u
 	return targets
 }
 
+// listFormerGrants returns the live grants that the key has lost by rotation, and the pending copies that it may yet receive.
 func (q *Query) listFormerGrants(history History) (former []*api.FormerGrant, _ error) {
+	for _, grant := range q.pendingCopies {
+		if grant.IsLive(q.timestamp) && len(former) < maxFormerGrants {
+			former = append(former, &api.FormerGrant{Position: grant.Position, PublicKey: grant.PublicKey[:], RotatedAt: grant.GetAssignedAt()})
+		}
+	}
 	for _, grant := range q.rotated {
 		if grant.PublicKey == q.key || !grant.IsLive(q.timestamp) || len(former) == maxFormerGrants {
 			continue

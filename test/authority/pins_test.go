@@ -80,7 +80,7 @@ func TestInheritedGrantWaitsForTheCountryShardUnlessAccepted(t *testing.T) {
 	f.appendEvent("direct", "nl/ams")
 	f.runAs("accepting", "accept", "nl/ams", "--grant", fmt.Sprint(inherited)).RequireExitCode(t, 0)
 	f.appendEvent("accepting", "nl/ams")
-	if result := f.runAs("scanner", "append", "nl/ams", "--timeout", "5s"); result.ExitCode == 0 || !strings.Contains(result.String(), "reaches no replica of shard nl") {
+	if result := f.runAs("scanner", "append", "nl/ams", "--timeout", "5s"); result.ExitCode == 0 || !strings.Contains(result.String(), "reaches no majority of shard nl") {
 		t.Fatalf("expected a failure that names the country's shard: %s", result)
 	}
 

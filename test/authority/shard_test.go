@@ -3,6 +3,7 @@ package authority
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -63,28 +64,17 @@ func TestCopyRepeatsTheRevocationsAndRotationsSinceItsSelection(t *testing.T) {
 	f.requireGrantCounts("nl/rtm", map[string]int{"revoked": 0, "rotated": 0, "replacement": 1})
 }
 
-func TestCopyOverridesARotationByAReplacedKey(t *testing.T) {
-	checkRotationsDuringCopy(t, "admin", "replacement", copyRotation{"stolen", "second"}, copyRotation{"second", "third"})
+func TestKeyThatTheOperatorReplacedCannotUseItsPendingCopy(t *testing.T) {
+	checkReplacedKeyDuringCopy(t, "admin")
 }
 
-// One key signs both rotations, so the later one may be a thief's.
-func TestCopyOverridesASecondRotationByAKeyThatReplacedItself(t *testing.T) {
-	checkRotationsDuringCopy(t, "stolen", "replacement", copyRotation{"stolen", "third"})
+func TestKeyThatReplacedItselfCannotUseItsPendingCopy(t *testing.T) {
+	checkReplacedKeyDuringCopy(t, "stolen")
 }
 
-func TestCopyKeepsARotationByTheOperator(t *testing.T) {
-	checkRotationsDuringCopy(t, "admin", "third", copyRotation{"admin", "third"})
-}
-
-func TestCopyKeepsARotationByTheReplacementKey(t *testing.T) {
-	checkRotationsDuringCopy(t, "admin", "third", copyRotation{"stolen", "replacement"}, copyRotation{"replacement", "third"})
-}
-
-type copyRotation struct{ signerName, newKeyName string }
-
-// checkRotationsDuringCopy has signerName rotate a grant from "stolen" to "replacement" after its selection, and applies rotations
-// to its copy before CopyGrants checks the source.
-func checkRotationsDuringCopy(t *testing.T, signerName, expectedHolder string, rotations ...copyRotation) {
+// checkReplacedKeyDuringCopy has signerName rotate a grant from "stolen" to "replacement" after its selection.
+// "stolen" then tries to use the copy before CopyGrants checks the source.
+func checkReplacedKeyDuringCopy(t *testing.T, signerName string) {
 	f, runWhileCountryShardIsDown := startSplitFixture(t)
 	f.issueGrant("admin", "nl", "stolen", "append")
 	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
@@ -97,16 +87,61 @@ func checkRotationsDuringCopy(t *testing.T, signerName, expectedHolder string, r
 			}
 		}
 	}, func() {
-		f.waitForGrant("nl/rtm", "stolen")
-		grant := testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl/rtm", f.getSigner("stolen").GetPublicKey()))[0]
-		for _, rotation := range rotations {
-			f.runAs(rotation.signerName, "rotate", "nl/rtm", "--grant", fmt.Sprint(grant.Position), "--new-public-key", f.getKey(rotation.newKeyName)).RequireExitCode(t, 0)
+		position := f.waitForGrant("nl/rtm", f.getSigner("stolen").GetPublicKey().DerivePendingKey())
+		stolen := testutil.Must(f.Client.WithKey(f.getSigner("stolen")))
+		defer stolen.Close()
+		event := entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{{Key: []byte("box"), Type: "gate_in"}}}
+		for _, result := range stolen.AppendEntries(harness.NewContext(t), "nl/rtm", event, f.newRotation(position, "third")) {
+			testutil.RequireCode(t, result.Err, entry.CodeUnknownGrant)
 		}
 	})
-	expectedCounts := map[string]int{"stolen": 0, "third": 0, "replacement": 0}
-	expectedCounts[expectedHolder] = 1
-	f.requireGrantCounts("nl/rtm", expectedCounts)
-	f.appendEvent(expectedHolder, "nl/rtm")
+	f.requireGrantCounts("nl/rtm", map[string]int{"stolen": 0, "third": 0, "replacement": 1})
+	f.appendEvent("replacement", "nl/rtm")
+	testutil.RequireNoError(t, f.Client.CheckRotated(harness.NewContext(t), "nl/*", f.getSigner("stolen").GetPublicKey(), f.getSigner("replacement").GetPublicKey()))
+}
+
+func (f *fixture) newRotation(position uint64, newKeyName string) entry.Entry {
+	return entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: f.getSigner(newKeyName).GetPublicKey()}}
+}
+
+// issuePendingCopy leaves the state of a copy from nl to nl/rtm that was paused or killed before its last entry.
+func (f *fixture) issuePendingCopy(name string) uint64 {
+	f.issueGrant("admin", "nl", name, "append")
+	pending := entry.Grant{PublicKey: f.getSigner(name).GetPublicKey().DerivePendingKey(), Subject: name, Permissions: entry.PermissionAppend}
+	result := f.Client.Grant(harness.NewContext(f.t), "nl/rtm", pending)[0]
+	testutil.RequireNoError(f.t, result.Err)
+	return result.Receipt.Position
+}
+
+func TestKeyChangeFailsWhileAPendingCopyCanReachTheKey(t *testing.T) {
+	f := startFixture(t)
+	revoked, rotated := f.issuePendingCopy("first"), f.issuePendingCopy("second")
+	f.requireRefusal(fmt.Sprintf("grant %d, a pending copy", revoked), "first", "rotate", "nl/*", "--new-public-key", f.getKey("first-successor"))
+	f.requireRefusal(fmt.Sprintf("grant %d, a pending copy", rotated), "admin", "rotate", "nl/*", "--public-key", f.getKey("second"), "--new-public-key", f.getKey("second-successor"))
+	f.requireRefusal(fmt.Sprintf("grant %d, a pending copy", f.issuePendingCopy("third")), "third", "revoke", "nl/*", "--public-key", f.getKey("third"))
+
+	f.MustRun("", "revoke", "nl/rtm", "--grant", fmt.Sprint(revoked))
+	f.MustRun("", "rotate", "nl/rtm", "--grant", fmt.Sprint(rotated), "--new-public-key", f.getKey("second-successor"))
+	f.MustRun("", "checkpoint", "nl/rtm")
+	delayed := f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(revoked, "first"), f.newRotation(rotated, "second"))
+	testutil.RequireCode(t, delayed[0].Err, entry.CodeInvalidTarget)
+	testutil.RequireCode(t, delayed[1].Err, entry.CodeInvalidKey)
+
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	f.requireGrantCounts("nl/rtm", map[string]int{"first": 0, "second": 0, "third": 0, "first-successor": 1, "second-successor": 1})
+	testutil.RequireNoError(t, f.Client.CheckRevoked(harness.NewContext(t), "nl/*", f.getSigner("third").GetPublicKey()))
+}
+
+func TestCopySkipsAKeyThatWasReplacedInTheDestinationSinceItsSelection(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "replaced", "append")
+	f.issueGrant("admin", "nl/rtm", "replaced", "append,read")
+	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
+	f.MustRun("", "rotate", "nl/rtm", "--public-key", f.getKey("replaced"), "--new-public-key", f.getKey("replacement"))
+	if results, _ := operator.CopyGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm", selection.Own); slices.ContainsFunc(results, func(result client.Result) bool { return result.Err != nil }) {
+		t.Errorf("the results are %v, expected no failure", results)
+	}
+	f.requireGrantCounts("nl/rtm", map[string]int{"replaced": 0})
 }
 
 // startSplitFixture starts a country whose shard nl is alone on one node. The returned function stops that node,
@@ -131,12 +166,15 @@ func startSplitFixture(t *testing.T) (*fixture, func(background, foreground func
 	}
 }
 
-func (f *fixture) waitForGrant(shard entry.ShardName, name string) {
+func (f *fixture) waitForGrant(shard entry.ShardName, key entry.PublicKey) (position uint64) {
 	f.t.Helper()
-	harness.WaitUntil(f.t, fmt.Sprintf("%s holds a grant in %s", name, shard), func() bool {
-		grants, err := f.Client.ListGrants(harness.NewContext(f.t), shard, f.getSigner(name).GetPublicKey())
-		return err == nil && len(grants) > 0
+	harness.WaitUntil(f.t, fmt.Sprintf("key %s holds a grant in %s", key, shard), func() bool {
+		if grants, _ := f.Client.ListGrants(harness.NewContext(f.t), shard, key); len(grants) > 0 {
+			position = grants[0].Position
+		}
+		return position != 0
 	})
+	return position
 }
 
 func TestCopyAdoptsNoChildOfAGrantThatWasRotatedToTheOperator(t *testing.T) {
@@ -233,7 +271,7 @@ func TestWildcardGrantNamesAShardThatWasCreatedWhileItRan(t *testing.T) {
 	arguments := []string{"grant", "nl/*", "--public-key", f.getKey("scanner"), "--subject", "scanner", "--allow", "append"}
 	var result harness.Result
 	runWhileCountryShardIsDown(func() { result = f.Run("", arguments...) }, func() {
-		f.waitForGrant("nl/rtm", "scanner")
+		f.waitForGrant("nl/rtm", f.getSigner("scanner").GetPublicKey())
 		f.CreatePortWithoutSplit(f.Client, "nl/ams")
 	})
 	if result.ExitCode == 0 || !strings.Contains(result.Stderr, "did not cover [nl/ams]") {
@@ -312,11 +350,14 @@ func TestCopyIssuesNoGrantToAKeyThatWasReplacedSinceItsSelection(t *testing.T) {
 	selection := testutil.Must(operator.SelectGrants(ctx, f.Client, "nl", "nl/rtm"))
 	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("replaced"), "--new-public-key", f.getKey("replacement"))
 	operator.CopyGrants(ctx, f.Client, "nl", "nl/rtm", selection.Own)
-	var failure error
-	for record, err := range f.Client.FindRecords(ctx, "nl/rtm", client.Query{Kind: entry.KindGrant}) {
-		if testutil.RequireNoError(t, err); record.Entry.NewGrant.PublicKey == f.getSigner("replaced").GetPublicKey() {
-			failure = fmt.Errorf("the replaced key got grant %d", record.Position)
+	replacedKey := f.getSigner("replaced").GetPublicKey()
+	for _, kind := range []entry.Kind{entry.KindGrant, entry.KindRotate} {
+		for record, err := range f.Client.FindRecords(ctx, "nl/rtm", client.Query{Kind: kind}) {
+			testutil.RequireNoError(t, err)
+			if kind == entry.KindGrant && record.Entry.NewGrant.PublicKey == replacedKey || kind == entry.KindRotate && record.Entry.Rotate.PublicKey == replacedKey {
+				t.Errorf("the replaced key got a grant at position %d", record.Position)
+			}
 		}
 	}
-	testutil.ExpectFailure(t, "the replaced key got grant", failure)
+	f.appendEvent("replacement", "nl/rtm")
 }

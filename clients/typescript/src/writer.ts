@@ -370,7 +370,7 @@ export class Writer {
             page.grants.some((grant) => grant.permissions & Permission.append && allowsEvents(grant)),
           ),
         "unavailable",
-        `shard ${shard} reaches no replica of its country's shard, which knows the grants that the key has accepted`,
+        `shard ${shard} reaches no majority of its country's shard, which knows the grants that the key has accepted`,
       );
       return pages;
     });

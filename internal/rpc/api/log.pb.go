@@ -996,7 +996,7 @@ type GetWriterStateResponse struct {
 	RevokedAt uint64 `protobuf:"varint,6,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	// If not 0, grants ended after 2 MiB, and this is the from_grant of the next call.
 	NextGrant uint64 `protobuf:"varint,7,opt,name=next_grant,json=nextGrant,proto3" json:"next_grant,omitempty"`
-	// The first 1,000 live grants that a rotation took from the key.
+	// The first 1,000 live grants that a rotation took from the key, or that are pending copies for it.
 	FormerGrants []*FormerGrant `protobuf:"bytes,8,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
 	// The first live grant that the key has not accepted, or 0.
 	UnacceptedGrant uint64 `protobuf:"varint,9,opt,name=unaccepted_grant,json=unacceptedGrant,proto3" json:"unaccepted_grant,omitempty"`

@@ -838,8 +838,9 @@ func (x *ListPinsRequest) GetMinPosition() uint64 {
 }
 
 type ListPinsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An empty subject matches every subject, and a zero issuer stands for the root keys.
+	Pins          []*Pin `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

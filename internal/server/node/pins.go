@@ -16,7 +16,7 @@ func (s *peerService) ListPins(ctx context.Context, request *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	pins, err := hosted.ListPins(request.Msg)
+	pins, err := hosted.ListPins(ctx, request.Msg)
 	return newResponse(&api.ListPinsResponse{Pins: pins}, err)
 }
 

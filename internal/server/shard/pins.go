@@ -14,10 +14,13 @@ import (
 // After it, the response omits the grants that depend on that shard, and the client repeats the call if it needs one.
 const countryPinsTimeout = 500 * time.Millisecond
 
-// ListPins answers a port's request from the applied state.
-func (s *Runner) ListPins(request *api.ListPinsRequest) ([]*api.Pin, error) {
+// ListPins answers a port's request from a state that covers every entry acknowledged before the call.
+func (s *Runner) ListPins(ctx context.Context, request *api.ListPinsRequest) ([]*api.Pin, error) {
 	if len(request.GetPublicKey()) != len(entry.PublicKey{}) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "public_key has %d bytes, expected 32", len(request.GetPublicKey()))
+	}
+	if _, err := s.ConfirmPosition(ctx); err != nil {
+		return nil, err
 	}
 	if position := s.GetApplied().Position; position < max(request.GetMinPosition(), entry.GenesisPosition) {
 		return nil, entry.Errorf(entry.CodeNotReady, "this replica of shard %s is at position %d, before %d", s.name, position, request.GetMinPosition())
@@ -41,23 +44,26 @@ func (s *Runner) newCountryPinFetcher(ctx context.Context, key entry.PublicKey, 
 		s.verifierMutex.Lock()
 		request := &api.ListPinsRequest{Shard: string(country), PublicKey: key[:], Pins: pins, MinPosition: s.applier.GetVerifier().GetInheritance().CheckpointPosition}
 		s.verifierMutex.Unlock()
-		if local := s.env.FindRunner(country); local != nil {
-			if listed, err := local.ListPins(request); err == nil {
-				return listed, nil
-			}
-		}
-		return s.fetchRemotePins(ctx, request)
+		ctx, cancel := context.WithTimeout(ctx, countryPinsTimeout)
+		defer cancel()
+		return s.fetchPins(ctx, request)
 	}
 }
 
-// fetchRemotePins returns the first answer of any replica.
-func (s *Runner) fetchRemotePins(ctx context.Context, request *api.ListPinsRequest) ([]*api.Pin, error) {
-	ctx, cancel := context.WithTimeout(ctx, countryPinsTimeout)
-	defer cancel()
+// fetchPins returns the first answer of any replica.
+func (s *Runner) fetchPins(ctx context.Context, request *api.ListPinsRequest) ([]*api.Pin, error) {
 	nodes := s.env.GetRegistry().ListReplicaNodes(entry.ShardName(request.GetShard()))
 	responses := make(chan *api.ListPinsResponse, len(nodes))
 	for _, node := range nodes {
 		go func() {
+			if local := s.env.FindRunner(entry.ShardName(request.GetShard())); local != nil && node.PublicKey == s.env.Signer.GetPublicKey() {
+				if pins, err := local.ListPins(ctx, request); err == nil {
+					responses <- &api.ListPinsResponse{Pins: pins}
+				} else {
+					responses <- nil
+				}
+				return
+			}
 			response, _ := transport.Call(ctx, s.env.GetPeerClient(node).ListPins, request)
 			responses <- response
 		}()

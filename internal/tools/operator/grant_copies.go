@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,163 @@ type grantHolder struct {
 	subject string
 }
 
+// CopyGrants issues in destination the grants that SelectGrants has read from source, each to its present key.
+// It returns one result for each copy or failure.
+//
+// It issues each copy to a pending key, selects again, and only then rotates the copy to its holder. A revocation or
+// rotation checks the destination for pending copies after its last entry. So either it fails, or the second selection sees it.
+func CopyGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, originals []entry.GrantState) (results []client.Result, copyCount int) {
+	copier := grantCopier{client: logClient, source: source, destination: destination}
+	var err error
+	for err == nil && len(originals) > 0 {
+		var copies []pendingCopy
+		if copies, err = copier.issuePendingCopies(ctx, originals); err != nil || len(copies) == 0 {
+			break
+		}
+		originals, err = copier.activateCopies(ctx, copies)
+	}
+	if err == nil {
+		err = copier.revokePendingCopies(ctx)
+	}
+	if err != nil {
+		copier.results = append(copier.results, client.Result{Outcome: client.Refused, Err: err})
+	}
+	return copier.results, copier.copyCount
+}
+
+// CheckCopySupported fails unless all nodes of country report pending copies.
+func CheckCopySupported(ctx context.Context, logClient *client.Client, country string) error {
+	state, err := logClient.GetCachedRegistry(ctx, country)
+	if err == nil && state.GetFeatureLevel() < entry.FeatureLevelRecordedFacts {
+		state, err = logClient.GetRegistry(ctx, country)
+	}
+	if err != nil {
+		return err
+	}
+	return state.RequireFeatureLevel(entry.FeatureLevelRecordedFacts, "copying grants")
+}
+
+// grantCopier is one call of CopyGrants.
+type grantCopier struct {
+	client              *client.Client
+	source, destination entry.ShardName
+	results             []client.Result
+	copyCount           int
+}
+
+// pendingCopy is a grant in the destination that the pending key of original's holder holds.
+type pendingCopy struct {
+	original entry.GrantState
+	issued   client.Result
+}
+
+func (c *grantCopier) addResult(original *entry.GrantState, result client.Result) {
+	if failure := entry.AsError(result.Err); failure != nil {
+		result.Err = entry.Errorf(failure.Code, "copying the grant of %q failed: %s", original.Subject, failure.Message)
+	} else {
+		c.copyCount++
+	}
+	c.results = append(c.results, result)
+}
+
+// issuePendingCopies skips the originals whose key already holds an equal grant.
+func (c *grantCopier) issuePendingCopies(ctx context.Context, originals []entry.GrantState) (copies []pendingCopy, _ error) {
+	if err := CheckCopySupported(ctx, c.client, c.destination.GetCountry()); err != nil {
+		return nil, err
+	}
+	// A key signs under the grant that it received first.
+	originals = slices.SortedFunc(slices.Values(originals), func(a, b entry.GrantState) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
+	requests := make([]client.GrantRequest, len(originals))
+	for i := range originals {
+		requests[i].Grant = originals[i].Grant
+	}
+	existing, err := c.client.FindEqualGrants(ctx, c.destination, requests)
+	if err != nil {
+		return nil, err
+	}
+	var missing []entry.GrantState
+	var entries []entry.Entry
+	for i, result := range existing {
+		if result.Outcome == client.Saved {
+			c.addResult(&originals[i], result)
+			continue
+		}
+		pending := originals[i].Grant
+		pending.PublicKey = pending.PublicKey.DerivePendingKey()
+		missing, entries = append(missing, originals[i]), append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: &pending})
+	}
+	for i, result := range c.client.AppendEntries(ctx, c.destination, entries...) {
+		if result.Err == nil {
+			copies = append(copies, pendingCopy{missing[i], result})
+		} else if entry.GetCode(result.Err) != entry.CodeInvalidTarget { // The grant has expired since the source's last entry.
+			c.addResult(&missing[i], result)
+		}
+	}
+	return copies, nil
+}
+
+// activateCopies rotates each copy to its holder if a new selection has the original unchanged.
+// It returns the originals that need another copy, with their present key and permissions.
+func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) (changed []entry.GrantState, _ error) {
+	selection, err := SelectGrants(ctx, c.client, c.source, c.destination)
+	if err != nil {
+		return nil, fmt.Errorf("check %s for revocations during the copy: %w", c.source, err)
+	}
+	selected := map[uint64]entry.Grant{}
+	for _, grant := range selection.Own {
+		selected[grant.Position] = grant.Grant
+	}
+	var confirmed []pendingCopy
+	var rotations []entry.Entry
+	for _, pending := range copies {
+		original := pending.original
+		switch current, isSelected := selected[original.Position]; {
+		case !isSelected:
+		case current.PublicKey == original.PublicKey && current.Permissions.Contains(original.Permissions):
+			confirmed = append(confirmed, pending)
+			rotations = append(rotations, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: pending.issued.Receipt.Position, PublicKey: original.PublicKey}})
+		default:
+			if original.PublicKey = current.PublicKey; !current.Permissions.Contains(original.Permissions) {
+				original.Permissions, original.TypePrefixes, original.Depth = current.Permissions, current.TypePrefixes, current.Depth
+			}
+			changed = append(changed, original)
+		}
+	}
+	for i, result := range c.client.AppendEntries(ctx, c.destination, rotations...) {
+		if result.Err == nil {
+			c.addResult(&confirmed[i].original, confirmed[i].issued)
+		} else if entry.GetCode(result.Err) != entry.CodeKeyRevoked {
+			c.addResult(&confirmed[i].original, result)
+		}
+	}
+	return changed, nil
+}
+
+// revokePendingCopies ends the pending copies that the client's key has issued, including those of an interrupted call.
+func (c *grantCopier) revokePendingCopies(ctx context.Context) error {
+	state, err := getConfirmedVerifier(ctx, c.client, c.destination)
+	if err != nil {
+		return err
+	}
+	var revocations []entry.Entry
+	for _, grant := range state.ListGrants() {
+		if !grant.PublicKey.IsPending() || !grant.IsLive(state.GetTimestamp()) {
+			continue
+		}
+		if issuer, _ := state.GetGrant(grant.Parent); issuer.PublicKey == c.client.GetSigner().GetPublicKey() {
+			revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: grant.Position}})
+		}
+	}
+	for _, result := range c.client.AppendEntries(ctx, c.destination, revocations...) {
+		if entry.GetCode(result.Err) != entry.CodeInvalidTarget { // Another command has ended the copy.
+			err = cmp.Or(err, result.Err)
+		}
+	}
+	return err
+}
+
 // CheckEarlierCopies fails if the client's key has issued a live grant in destination whose holder was revoked or
-// replaced in source. An interrupted CopyGrants leaves such a grant, but so does a deliberate one, so this revokes none.
+// replaced in source. An interrupted copy by an earlier release leaves such a grant, but so does a deliberate one, so this revokes none.
 // It skips inherited grants, which are no copies, and those that keptKeys hold.
 func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, keptKeys []entry.PublicKey) error {
 	sourceHistory, sourceErr := fetchGrantHistory(ctx, logClient, source)
@@ -47,7 +203,7 @@ func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, d
 		grant, isLive := findLiveGrant(destinationState, position)
 		issuer, _ := destinationState.GetGrant(grant.Parent)
 		if isLive && !destinationHistory[position].isInherited && issuer.PublicKey == logClient.GetSigner().GetPublicKey() && !slices.Contains(keptKeys, grant.PublicKey) &&
-			isWithdrawn[grantHolder{destinationHistory[position].keys[0], grant.Subject}] && !isLiveInSource[grantHolder{grant.PublicKey, grant.Subject}] {
+			isWithdrawn[grantHolder{destinationHistory[position].getFirstHolder(), grant.Subject}] && !isLiveInSource[grantHolder{grant.PublicKey, grant.Subject}] {
 			remaining = append(remaining, fmt.Sprintf("grant %d, of %q with key %s", position, grant.Subject, grant.PublicKey))
 		}
 	}

@@ -41,13 +41,12 @@ func (g *pastGrant) addSigner(e *entry.Entry) {
 	g.signers = append(g.signers, entrySigner{e.Signatures[0].PublicKey, e.Grant})
 }
 
-// needsRotation reports whether oldKey holds the grant, or only its holders have rotated it since, and never to newKey.
-func (g *pastGrant) needsRotation(oldKey, newKey entry.PublicKey) bool {
-	index := len(g.keys) - 1
-	for index > 0 && g.keys[index] != oldKey && g.keys[index] != newKey && g.signers[index].key == g.keys[index-1] {
-		index--
+// getFirstHolder returns the first key, or the next if that is the pending key of a finished copy.
+func (g *pastGrant) getFirstHolder() entry.PublicKey {
+	if len(g.keys) > 1 && g.keys[0].IsPending() {
+		return g.keys[1]
 	}
-	return g.keys[index] == oldKey
+	return g.keys[0]
 }
 
 func fetchGrantHistory(ctx context.Context, logClient *client.Client, shard entry.ShardName) (grantHistory, error) {

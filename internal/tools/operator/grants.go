@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -150,73 +149,4 @@ func findUnacceptedGrants(ctx context.Context, logClient *client.Client, shard e
 		})
 	}
 	return isUnaccepted, isAcceptedSubject, lookups.Wait()
-}
-
-// CopyGrants issues in destination the grants that SelectGrants has read from source. It returns the
-// result of each entry, including those that repeat a revocation or rotation that source has had since.
-//
-// A revocation in all shards checks the destination after it has changed the source, and this checks
-// the source after it has changed the destination, so one of the two sees the other.
-func CopyGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, originals []entry.GrantState) (results []client.Result, copyCount int) {
-	// A key signs under the grant that it received first.
-	originals = slices.SortedFunc(slices.Values(originals), func(a, b entry.GrantState) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
-	grants := make([]entry.Grant, len(originals))
-	for i := range originals {
-		grants[i] = originals[i].Grant
-	}
-	copies := map[uint64]entry.GrantState{}
-	for i, result := range logClient.Grant(ctx, destination, grants...) {
-		switch failure := entry.AsError(result.Err); {
-		case failure == nil:
-			copies[result.Receipt.Position] = originals[i]
-		case failure.Code == entry.CodeInvalidTarget, failure.Code == entry.CodeKeyRevoked: // The grant has ended since the source's last entry.
-			continue
-		default:
-			result.Err = entry.Errorf(failure.Code, "copying the grant of %q failed: %s", grants[i].Subject, failure.Message)
-		}
-		results = append(results, result)
-	}
-	for len(copies) > 0 {
-		corrections, err := planCorrections(ctx, logClient, source, destination, copies)
-		if err != nil {
-			return append(results, client.Result{Outcome: client.Refused, Err: err}), len(copies)
-		}
-		if len(corrections) == 0 {
-			break
-		}
-		results = append(results, slices.DeleteFunc(logClient.AppendEntries(ctx, destination, corrections...), func(result client.Result) bool {
-			return entry.GetCode(result.Err) == entry.CodeInvalidTarget // Another command has ended the copy.
-		})...)
-	}
-	return results, len(copies)
-}
-
-// planCorrections returns the entries that make copies, which maps each copy's position to its original,
-// equal to the present state of source. It updates copies as if they were saved.
-func planCorrections(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, copies map[uint64]entry.GrantState) (corrections []entry.Entry, _ error) {
-	state, err := getConfirmedVerifier(ctx, logClient, source)
-	if err != nil {
-		return nil, fmt.Errorf("check %s for revocations during the copy: %w", source, err)
-	}
-	getDestinationHistory := sync.OnceValues(func() (grantHistory, error) { return fetchGrantHistory(ctx, logClient, destination) })
-	for position, original := range copies {
-		current, isLive := findLiveGrant(state, original.Position)
-		if isLive && current.PublicKey == original.PublicKey {
-			continue
-		}
-		if !isLive {
-			delete(copies, position)
-			corrections = append(corrections, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}})
-			continue
-		}
-		history, err := getDestinationHistory()
-		if err != nil {
-			return nil, err
-		}
-		copies[position] = current.GrantState
-		if copied := history[position]; copied != nil && !history.hasRevocation(position) && copied.needsRotation(original.PublicKey, current.PublicKey) {
-			corrections = append(corrections, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: current.PublicKey}})
-		}
-	}
-	return corrections, nil
 }
