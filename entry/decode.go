@@ -93,6 +93,8 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 		e.Reinstate = new(Reinstate)
 		reader.ReadInto(e.Reinstate.Revocation[:])
 	case KindTrackKeys:
+	case KindBackfill:
+		e.Backfill = readBackfill(&reader)
 	case KindRotate:
 		e.Rotate = readRotate(&reader)
 	case KindTombstone:

@@ -61,7 +61,7 @@ var kindNames = [...]string{
 	KindRotate: "rotate", KindTombstone: "tombstone", KindAttest: "attest",
 	KindRevokeKey: "revoke_key", KindReinstate: "reinstate", KindTrackKeys: "track_keys",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
-	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch",
+	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch", KindBackfill: "backfill",
 }
 
 // String returns the kind's name. The zero Kind, that of an undecodable entry, is "malformed".
@@ -76,7 +76,9 @@ func (k Kind) String() string {
 }
 
 // IsDerived reports whether replicas derive entries of the kind, which nobody signs or submits.
-func (k Kind) IsDerived() bool { return k == KindCheckpoint || k == KindInherit || k == KindEpoch }
+func (k Kind) IsDerived() bool {
+	return k == KindCheckpoint || k == KindInherit || k == KindEpoch || k == KindBackfill
+}
 
 // NeedsGrant reports whether a grant, or the root keys, must authorize entries of the kind.
 func (k Kind) NeedsGrant() bool {
@@ -116,6 +118,7 @@ type Entry struct {
 	Inherit    *Inherit
 	RevokeKey  *RevokeKey
 	Reinstate  *Reinstate
+	Backfill   *Backfill
 
 	// Signatures are in ascending order of key: none on a derived kind, one or more under
 	// RootGrant, and otherwise exactly one.
@@ -193,6 +196,8 @@ func (e *Entry) getFields() fields {
 		return e.RevokeKey
 	case e.Kind == KindReinstate && e.Reinstate != nil:
 		return e.Reinstate
+	case e.Kind == KindBackfill && e.Backfill != nil:
+		return e.Backfill
 	case e.Kind == KindTrackKeys:
 		return emptyFields{}
 	}

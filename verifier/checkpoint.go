@@ -34,7 +34,7 @@ func (v *Verifier) getNextCheckpoint() *checkpointContent {
 // ComputeMaxStateBytes returns an upper bound for the encoded state of a shard with at most grantCount grants.
 func ComputeMaxStateBytes(grantCount uint64) uint64 {
 	// The constant part covers a registry's entries, the revoked keys and the rotations of the root keys.
-	const maxGrantBytes, maxOtherBytes = 256 << 10, 256 << 20
+	const maxGrantBytes, maxOtherBytes = 256 << 10, 320 << 20
 	return min(grantCount, authority.MaxGrants)*maxGrantBytes + maxOtherBytes
 }
 

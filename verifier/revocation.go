@@ -12,6 +12,11 @@ type Revocation = authority.Revocation
 // Revocations is the read-only view of a Verifier's revoked keys. It is valid until the next Apply.
 type Revocations interface {
 	IsTrackingKeys() bool
+	HasUntrackedRotations() bool
+	CountUntrackedRotations(grant *Grant) int
+	AcceptsIssuerKeys(grant *Grant) bool
+	HasFinalBackfill() bool
+	NeedsAccounts() bool
 	ListRevocations() []*Revocation
 	ListRevocationsOf(key entry.PublicKey) []*Revocation
 	GetRevocation(digest entry.Hash) *Revocation
@@ -26,11 +31,13 @@ func (v *Verifier) GetRevocations() Revocations { return v.authority }
 
 // isKeyEntry reports whether kind is judged by checkKeyEntry.
 func isKeyEntry(kind entry.Kind) bool {
-	return kind == entry.KindRevokeKey || kind == entry.KindTrackKeys
+	return kind == entry.KindRevokeKey || kind == entry.KindTrackKeys || kind == entry.KindBackfill
 }
 
 func (v *Verifier) checkKeyEntry(prepared *Prepared, timestamp int64) *entry.Error {
 	switch revocation := prepared.Entry.RevokeKey; {
+	case prepared.Entry.Kind == entry.KindBackfill:
+		return v.authority.CheckBackfill(prepared.Entry.Backfill)
 	case revocation == nil && v.authority.IsTrackingKeys():
 		return entry.Errorf(entry.CodeInvalidTarget, "shard %s already tracks former keys", v.name)
 	case revocation == nil:
@@ -39,6 +46,12 @@ func (v *Verifier) checkKeyEntry(prepared *Prepared, timestamp int64) *entry.Err
 		return entry.Errorf(entry.CodeInvalidTarget, "the revocation for country %q and scope %s does not include shard %s", revocation.Country, revocation.ScopeID, v.name)
 	}
 	return v.authority.CheckRevocation(&prepared.Entry, prepared.Digest, timestamp)
+}
+
+// CheckBackfill is Check for a backfill entry that a replica has proposed.
+func (v *Verifier) CheckBackfill(prepared *Prepared, timestamp int64) *entry.Error {
+	_, err := v.judge(prepared, timestamp)
+	return err
 }
 
 func (v *Verifier) encodeKeyFacts() []byte {

@@ -15,7 +15,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-const revocationVectorsPath = "../testdata/revocation_vectors.json"
+const (
+	revocationVectorsPath = "../testdata/revocation_vectors.json"
+	backfillVectorsPath   = "../testdata/backfill_vectors.json"
+)
 
 func getNamedKey(name string) entry.PublicKey { return logtest.NewSigner(name).GetPublicKey() }
 
@@ -120,20 +123,26 @@ func buildRevocationLogs(t *testing.T) (log, port *logtest.Log) {
 
 func TestRevocationVectorsAreFrozen(t *testing.T) {
 	log, port := buildRevocationLogs(t)
+	requireFrozenLogs(t, revocationVectorsPath, log, port)
+}
+
+func requireFrozenLogs(t *testing.T, path string, log, port *logtest.Log) {
 	encoded := append(testutil.Must(json.MarshalIndent(map[string][]logVector{"logs": {buildLogVector(log.Country.Registry), buildLogVector(log), buildLogVector(port)}}, "", " ")), '\n')
 	if *shouldWriteVectors {
-		testutil.RequireNoError(t, os.WriteFile(revocationVectorsPath, encoded, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, encoded, 0o600))
 	}
-	if !bytes.Equal(encoded, testutil.Must(os.ReadFile(revocationVectorsPath))) {
-		t.Fatalf("the generated vectors differ from %s", revocationVectorsPath)
+	if !bytes.Equal(encoded, testutil.Must(os.ReadFile(path))) {
+		t.Fatalf("the generated vectors differ from %s", path)
 	}
 }
 
 func FuzzRestoreStateWithRevocations(f *testing.F) {
-	var file struct{ Logs []logVector }
-	testutil.RequireNoError(f, json.Unmarshal(testutil.Must(os.ReadFile(revocationVectorsPath)), &file))
-	for _, log := range file.Logs {
-		f.Add([]byte(log.State))
+	for _, path := range []string{revocationVectorsPath, backfillVectorsPath} {
+		var file struct{ Logs []logVector }
+		testutil.RequireNoError(f, json.Unmarshal(testutil.Must(os.ReadFile(path)), &file))
+		for _, log := range file.Logs {
+			f.Add([]byte(log.State))
+		}
 	}
 	f.Fuzz(func(t *testing.T, state []byte) {
 		restored, err := verifier.Restore(state)

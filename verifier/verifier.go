@@ -192,6 +192,8 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		judged.applyInherit()
 	case entry.KindRevokeKey:
 		v.authority.ApplyRevocation(e, verdict.Position, v.timestamp)
+	case entry.KindBackfill:
+		v.authority.ApplyBackfill(e.Backfill, verdict.Position, v.timestamp)
 	case entry.KindTrackKeys:
 		v.authority.StartTrackingKeys()
 	case entry.KindEpoch:

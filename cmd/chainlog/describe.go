@@ -26,6 +26,8 @@ func describeEntry(content *entry.Entry) string {
 		return fmt.Sprintf("revoke grant %d and its descendants", content.Revoke.Grant)
 	case entry.KindRevokeKey:
 		return describeRevocation(content.RevokeKey)
+	case entry.KindBackfill:
+		return fmt.Sprintf("backfill the keys of %d grants", len(content.Backfill.Grants))
 	case entry.KindReinstate:
 		return fmt.Sprintf("reinstate the key of revocation %s", content.Reinstate.Revocation)
 	case entry.KindRotate:

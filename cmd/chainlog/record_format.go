@@ -148,6 +148,8 @@ func getEntryDetails(content *entry.Entry) any {
 		return content.Revoke
 	case entry.KindRevokeKey:
 		return content.RevokeKey
+	case entry.KindBackfill:
+		return content.Backfill
 	case entry.KindReinstate:
 		return content.Reinstate
 	case entry.KindRotate:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -16,6 +17,9 @@ const (
 	factKeyHistory
 	factRevocation
 	factReinstater
+	factIssuerKeys
+	factFinalBackfill
+	factAccount
 )
 
 // ListFacts returns the encoded parts of the state that AppendEncoding omits. A port inherits each in one entry.
@@ -31,12 +35,23 @@ func (s *State) ListFacts() (facts [][]byte) {
 	for _, revocation := range s.revocations {
 		fact := codec.AppendBytes(binary.AppendUvarint([]byte{factRevocation}, revocation.Position), revocation.Data)
 		facts = append(facts, codec.AppendList(fact, revocation.signerPaths, appendArray))
-		for _, identity := range slices.SortedFunc(maps.Keys(revocation.reinstaters), func(a, b entry.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		for _, identity := range slices.SortedFunc(maps.Keys(revocation.reinstaters), compareHashes) {
 			facts = append(facts, slices.Concat([]byte{factReinstater}, revocation.Digest[:], identity[:]))
 		}
 	}
+	for _, position := range slices.Sorted(maps.Keys(s.issuerKeys)) {
+		facts = append(facts, codec.AppendList(binary.AppendUvarint([]byte{factIssuerKeys}, position), s.issuerKeys[position], appendArray))
+	}
+	if s.HasFinalBackfill() {
+		facts = append(facts, []byte{factFinalBackfill})
+	}
+	for _, account := range slices.SortedFunc(maps.Keys(s.charges), compareHashes) {
+		facts = append(facts, binary.AppendUvarint(appendArray([]byte{factAccount}, account), uint64(s.charges[account])))
+	}
 	return facts
 }
+
+func compareHashes(a, b entry.Hash) int { return bytes.Compare(a[:], b[:]) }
 
 func appendArray[Array ~[32]byte](buffer []byte, value Array) []byte {
 	return append(buffer, value[:]...)
@@ -86,6 +101,21 @@ func (s *State) readFact(reader *codec.Reader, mapPosition func(uint64) (uint64,
 			reader.Fail("revocation %s does not precede its reinstatement", digest)
 		}
 		return func() { s.addReinstaters(s.revocationsByDigest[digest], identity) }
+	case factType == factIssuerKeys && s.IsTrackingKeys():
+		position, _ := mapPosition(reader.ReadUvarint())
+		grant, keys := s.grants[position], codec.ReadList(reader, entry.MaxIssuerKeys, readArray[entry.PublicKey])
+		if grant == nil || len(keys) == 0 || !s.AcceptsIssuerKeys(grant) {
+			reader.Fail("grant %d does not lack %d issuer keys", position, len(keys))
+		}
+		return func() { s.addIssuerKeys(grant, keys) }
+	case factType == factFinalBackfill && s.IsTrackingKeys() && !s.HasFinalBackfill():
+		return s.startCharging
+	case factType == factAccount && s.HasFinalBackfill():
+		account, count := readArray[entry.Hash](reader), reader.ReadUvarint()
+		if account == (entry.Hash{}) || s.charges[account] != 0 || count == 0 || count > math.MaxInt32 {
+			reader.Fail("account %s with %d charges is zero, repeated or out of range", account, count)
+		}
+		return func() { s.chargeAccount(account, int(count)) }
 	default:
 		reader.Fail("fact of type %d is unknown or out of order", factType)
 		return nil
@@ -97,11 +127,7 @@ func (s *State) readKeyHistory(reader *codec.Reader, position uint64) (apply fun
 	if grant == nil || position == entry.RootGrant || s.keyHistories[position] != nil || len(keys) == 0 || len(keys) > len(grant.Rotations) || replacedCount > uint64(len(keys)) {
 		reader.Fail("%d former keys, of which %d are replaced, do not match the rotations of grant %d", len(keys), replacedCount, position)
 	}
-	return func() {
-		for _, key := range keys {
-			s.addFormerKey(grant, key).replacedCount = int(replacedCount)
-		}
-	}
+	return func() { s.prependFormerKeys(grant, keys, int(replacedCount)) }
 }
 
 func (s *State) readRevocation(reader *codec.Reader, position uint64) (apply func()) {

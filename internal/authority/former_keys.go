@@ -6,19 +6,20 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// keyHistory has the keys that rotations have taken from one grant since the track_keys entry, oldest first.
+// keyHistory has the keys that rotations have taken from one grant, oldest first.
 type keyHistory struct {
 	keys []entry.PublicKey
 	// replacedCount counts those before the last rotation that an ancestor signed. None of them chose the present key.
 	replacedCount int
 }
 
-// IsTrackingKeys reports whether the state has applied a track_keys entry.
+// IsTrackingKeys reports whether the state has applied a track_keys or backfill entry.
 func (s *State) IsTrackingKeys() bool { return s.keyHistories != nil }
 
 // StartTrackingKeys applies a track_keys entry.
 func (s *State) StartTrackingKeys() {
 	s.keyHistories, s.byFormerKey = map[uint64]*keyHistory{}, map[entry.PublicKey][]*Grant{}
+	s.issuerKeys, s.byIssuerKey = map[uint64][]entry.PublicKey{}, map[entry.PublicKey][]*Grant{}
 }
 
 // recordRotation precedes a rotation of grant under signer.
@@ -41,7 +42,31 @@ func (s *State) addFormerKey(grant *Grant, key entry.PublicKey) *keyHistory {
 		s.byFormerKey[key] = append(s.byFormerKey[key], grant)
 	}
 	history.keys = append(history.keys, key)
+	s.untrackedRotationCount--
 	return history
+}
+
+// prependFormerKeys adds keys before the recorded former keys of grant. An ancestor has replaced the first replacedCount.
+func (s *State) prependFormerKeys(grant *Grant, keys []entry.PublicKey, replacedCount int) {
+	if len(keys) == 0 {
+		return
+	}
+	laterKeys := s.listFormerKeys(grant)
+	for _, key := range keys {
+		s.addFormerKey(grant, key)
+	}
+	history := s.keyHistories[grant.Position]
+	if history.replacedCount > 0 {
+		replacedCount = len(keys) + history.replacedCount
+	}
+	history.keys, history.replacedCount = slices.Concat(keys, laterKeys), replacedCount
+}
+
+func (s *State) listFormerKeys(grant *Grant) []entry.PublicKey {
+	if history := s.keyHistories[grant.Position]; history != nil {
+		return history.keys
+	}
+	return nil
 }
 
 // listControlledGrants returns the unpruned grants that key holds, or whose present key its holder may have chosen.
@@ -56,8 +81,7 @@ func (s *State) listControlledGrants(key entry.PublicKey) []*Grant {
 }
 
 func (s *State) hasFormerKey(grant *Grant, key entry.PublicKey) bool {
-	history := s.keyHistories[grant.Position]
-	return history != nil && slices.Contains(history.keys, key)
+	return slices.Contains(s.listFormerKeys(grant), key)
 }
 
 // CheckKeyReuse refuses a rotation that would return a grant to a key that it has lost, which would validate that

@@ -25,6 +25,10 @@ type Revocation struct {
 	reinstaters map[entry.Hash]bool
 }
 
+func (r *Revocation) isSignedBy(identity entry.Hash) bool {
+	return identity == entry.Hash(r.Signer) || slices.Contains(r.signerPaths, identity)
+}
+
 // computeSubjectPath hashes the subjects from the root keys to grant. A renewal has the same path, whatever its key.
 func computeSubjectPath(grant *Grant) (path entry.Hash) {
 	if grant.Position == entry.RootGrant {
@@ -62,7 +66,7 @@ func (s *State) GetRevocation(digest entry.Hash) *Revocation { return s.revocati
 func (s *State) GetCoverage(revocation *Revocation, issuerPosition uint64) (isCovered, isReinstated bool) {
 	isCovered = revocation.Signer == revocation.PublicKey
 	for _, identity := range listIdentities(s.ListPath(issuerPosition)...) {
-		isCovered = isCovered || identity == entry.Hash(revocation.Signer) || slices.Contains(revocation.signerPaths, identity)
+		isCovered = isCovered || revocation.isSignedBy(identity)
 		isReinstated = isReinstated || revocation.reinstaters[identity]
 	}
 	return isCovered, isReinstated
@@ -105,7 +109,7 @@ func (s *State) CheckRevocation(e *entry.Entry, digest entry.Hash, timestamp int
 
 // ListRevocationTargets returns the live grants that a revocation of key by signer ends, without their descendants.
 func (s *State) ListRevocationTargets(key, signer entry.PublicKey, timestamp int64) []*Grant {
-	return slices.DeleteFunc(s.listControlledGrants(key), func(grant *Grant) bool {
+	return slices.DeleteFunc(s.listDependentGrants(key), func(grant *Grant) bool {
 		isBelowSigner := slices.ContainsFunc(s.ListPath(grant.Parent), func(ancestor *Grant) bool { return ancestor.PublicKey == signer })
 		return !grant.IsLive(timestamp) || !isBelowSigner && (key != signer || grant.PublicKey != key)
 	})
@@ -114,6 +118,8 @@ func (s *State) ListRevocationTargets(key, signer entry.PublicKey, timestamp int
 // ApplyRevocation records the effects of an entry that passed CheckRevocation.
 func (s *State) ApplyRevocation(e *entry.Entry, position uint64, timestamp int64) {
 	revocation := newRevocation(e, position)
+	account, _ := s.selectAccount(e.RevokeKey, timestamp)
+	s.chargeAccount(account, 1)
 	for _, grant := range s.ListGrantsOf(revocation.Signer) {
 		if grant.IsLive(timestamp) && grant.CanDelegate() && len(revocation.signerPaths) < maxSignerPaths {
 			if path := computeSubjectPath(grant); !slices.Contains(revocation.signerPaths, path) {
@@ -143,7 +149,7 @@ func (s *State) addRevocation(revocation *Revocation) {
 // NeedsNewSignature reports whether a revocation whose signer has been replaced in the shard
 // would otherwise have ended a live grant that no other revocation of the key covers.
 func (s *State) NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool {
-	return slices.ContainsFunc(s.listControlledGrants(revocation.PublicKey), func(grant *Grant) bool {
+	return slices.ContainsFunc(s.listDependentGrants(revocation.PublicKey), func(grant *Grant) bool {
 		wasSigner := func(ancestor *Grant) bool {
 			return ancestor.PublicKey == revocation.Signer || s.hasFormerKey(ancestor, revocation.Signer)
 		}

@@ -1,10 +1,6 @@
 package authority
 
-import (
-	"slices"
-
-	"github.com/ridgeway-exchange/chainlog/entry"
-)
+import "github.com/ridgeway-exchange/chainlog/entry"
 
 // Limits of admission, which keep a state below MaxAdmittedBytes. They are no part of a verdict.
 const (
@@ -19,11 +15,12 @@ const (
 	// maxRotationBytes covers the position, the former key and the header of a key history.
 	maxRotationBytes   = 10 + 32 + maxFactHeaderBytes
 	maxFactHeaderBytes = 20
-	// maxRevocationBytes bounds the revoked keys. Only the root keys and their direct children may use its last quarter.
+	maxIssuerKeyBytes  = 32 + maxFactHeaderBytes
+	// maxRevocationBytes bounds the revoked keys that are charged to no account. Only the root keys and their direct children may use its last quarter.
 	maxRevocationBytes = 64 << 20
 
 	// MaxAdmittedBytes bounds the encoding of a state whose entries each passed CheckGrowth.
-	MaxAdmittedBytes = maxBytesForGrowth + maxRevocationBytes + MaxGrants*(reservedStreamCount*maxStreamBytes+reservedRotationCount*maxRotationBytes)
+	MaxAdmittedBytes = maxBytesForGrowth + maxRevocationBytes + maxChargeCount*maxChargeBytes + MaxGrants*(reservedStreamCount*maxStreamBytes+reservedRotationCount*maxRotationBytes)
 )
 
 // computeMaxBytes bounds the grant's encoded size, whatever its sequence numbers and revocation become.
@@ -41,7 +38,7 @@ func (s *State) CheckGrowth(grant *Grant, e *entry.Entry) *entry.Error {
 	var addition string
 	switch {
 	case e.Kind == entry.KindReinstate:
-		return s.checkRevocationGrowth(grant.PublicKey)
+		return s.checkAccount(s.getAccount(grant))
 	case e.Kind == entry.KindGrant && s.maxEncodedBytes >= maxBytesForGrants:
 		addition = "grant"
 	case s.maxEncodedBytes < maxBytesForGrowth:
@@ -67,22 +64,9 @@ func (s *State) countRotations(position uint64) int {
 // CheckRevocationAdmission refuses a valid revocation for which the state has no room. No checkpoint frees that room,
 // so a signer that cannot delegate, and thus has no grant below it, may revoke only itself.
 func (s *State) CheckRevocationAdmission(revocation *entry.RevokeKey, timestamp int64) *entry.Error {
-	signer := revocation.Signer
-	canDelegate := slices.ContainsFunc(s.byKey[signer], func(grant *Grant) bool { return grant.IsLive(timestamp) && grant.CanDelegate() })
-	if !canDelegate && signer != (entry.PublicKey{}) && signer != revocation.PublicKey {
-		return entry.Errorf(entry.CodeWrongKey, "key %s holds no live grant that can delegate, so it can revoke only itself", signer)
+	account, isAllowed := s.selectAccount(revocation, timestamp)
+	if !isAllowed {
+		return entry.Errorf(entry.CodeWrongKey, "key %s holds no live grant that can delegate, so it can revoke only itself", revocation.Signer)
 	}
-	return s.checkRevocationGrowth(signer)
-}
-
-// checkRevocationGrowth returns CodeLimitExceeded if signer, which is zero for the root keys, may record no further revocation.
-func (s *State) checkRevocationGrowth(signer entry.PublicKey) *entry.Error {
-	limit := maxRevocationBytes
-	if signer != (entry.PublicKey{}) && !slices.ContainsFunc(s.byKey[signer], func(grant *Grant) bool { return grant.Parent == entry.RootGrant }) {
-		limit -= maxRevocationBytes / 4
-	}
-	if s.revocationBytes >= limit {
-		return entry.Errorf(entry.CodeLimitExceeded, "the shard's %d revoked keys take %d MiB, the limit for this signer: revoke with --grant, or with the operator's key", len(s.revocations), limit>>20)
-	}
-	return nil
+	return s.checkAccount(account)
 }

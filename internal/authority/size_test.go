@@ -79,27 +79,51 @@ var sharedRotations [MaxRotations]uint64
 func TestOneBrokersRevocationsLeaveRoomForAnothers(t *testing.T) {
 	state, position := NewState(), uint64(entry.GenesisPosition)
 	operatorKey, firstKey, secondKey := entry.PublicKey{1}, entry.PublicKey{2}, entry.PublicKey{3}
-	state.ApplyGenesis(&entry.Genesis{Creator: entry.Grant{PublicKey: operatorKey, Permissions: entry.PermissionGrant, Depth: 2}})
-	for _, key := range []entry.PublicKey{firstKey, secondKey} {
+	state.ApplyGenesis(&entry.Genesis{Creator: entry.Grant{PublicKey: operatorKey, Permissions: entry.PermissionGrant, Depth: 3}})
+	delegate := func(parent *Grant, key entry.PublicKey) *Grant {
 		position++
-		broker := &entry.Grant{PublicKey: key, Subject: key.String(), Permissions: entry.PermissionGrant, Depth: 1}
-		state.Apply(state.GetGrant(entry.GenesisPosition), &entry.Entry{Kind: entry.KindGrant, NewGrant: broker}, position)
+		child := &entry.Grant{PublicKey: key, Subject: key.String(), Permissions: entry.PermissionGrant, Depth: parent.Depth - 1}
+		state.Apply(parent, &entry.Entry{Kind: entry.KindGrant, NewGrant: child}, position)
+		return state.GetGrant(position)
 	}
-	revocation := entry.RevokeKey{Signer: firstKey, Country: "nl"}
-	for state.CheckRevocationAdmission(&revocation, 0) == nil {
+	checkAdmission := func(signer entry.PublicKey) *entry.Error {
+		return state.CheckRevocationAdmission(&entry.RevokeKey{Signer: signer}, 0)
+	}
+	applyRevocation := func(signer entry.PublicKey) {
 		position++
+		revocation := entry.RevokeKey{Signer: signer, Country: "nl"}
 		binary.BigEndian.PutUint64(revocation.PublicKey[:], position)
 		state.ApplyRevocation(&entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &revocation, Signatures: make([]entry.Signature, 1)}, position, 0)
-		if state.revocationBytes > maxRevocationBytes {
-			t.Fatalf("a broker's revocation was admitted at %d bytes", state.revocationBytes)
+		if state.NeedsAccounts() {
+			state.ApplyBackfill(&entry.Backfill{}, position, 0)
 		}
 	}
-	if err := state.CheckRevocationAdmission(&entry.RevokeKey{Signer: operatorKey}, 0); err != nil {
-		t.Fatalf("the operator has no room: %v", err)
+	first, second := delegate(state.GetGrant(entry.GenesisPosition), firstKey), delegate(state.GetGrant(entry.GenesisPosition), secondKey)
+	terminalKey := entry.PublicKey{4}
+	delegate(first, terminalKey)
+	delegate(second, terminalKey)
+
+	// The first broker uses new keys and subjects, and has them pruned.
+	for index := byte(0); checkAdmission(firstKey) == nil; index++ {
+		if len(state.revocations) > maxChargeCount {
+			t.Fatalf("a broker is admitted after %d revocations", len(state.revocations))
+		}
+		child := delegate(first, entry.PublicKey{5, index})
+		for count := 0; count < 10_000 && checkAdmission(child.PublicKey) == nil; count++ {
+			applyRevocation(child.PublicKey)
+		}
+		state.revokeSubtree(child, position)
+		state.PruneGrants(0)
 	}
-	var err error
-	if refusal := state.CheckRevocationAdmission(&entry.RevokeKey{Signer: secondKey}, 0); refusal != nil {
-		err = refusal
+	testutil.RequireCode(t, checkAdmission(firstKey), entry.CodeLimitExceeded)
+	testutil.RequireCode(t, state.CheckGrowth(first, &entry.Entry{Kind: entry.KindReinstate}), entry.CodeLimitExceeded)
+	// Nodes pass on revocations without admission.
+	for range maxChargeCount / 2 {
+		applyRevocation(firstKey)
 	}
-	testutil.ExpectFailure(t, "the limit for this signer", err)
+	for name, key := range map[string]entry.PublicKey{"operator": operatorKey, "second broker": secondKey, "second broker's terminal": terminalKey} {
+		if err := checkAdmission(key); err != nil {
+			t.Errorf("the %s has no room: %v", name, err)
+		}
+	}
 }

@@ -11,8 +11,8 @@ import (
 
 // Limits that bound the size of a shard's state.
 const (
-	MaxGrants    = 1 << 20 // unpruned grants, counting the root keys as one
-	MaxRotations = 4096    // rotations of one grant; the root keys have no limit
+	MaxGrants    = 1 << 20             // unpruned grants, counting the root keys as one
+	MaxRotations = entry.MaxFormerKeys // rotations of one grant; the root keys have no limit
 )
 
 // Stream is the last accepted entry of one of a grant's streams.
@@ -61,18 +61,27 @@ type State struct {
 	ordered  []*Grant            // in ascending order of position
 	children map[uint64][]*Grant // by parent position
 	byKey    map[entry.PublicKey][]*Grant
-	// maxEncodedBytes is the sum of the grants' computeMaxBytes.
+	// maxEncodedBytes is the sum of the grants' computeMaxBytes, and of their issuer keys.
 	maxEncodedBytes int64
 
 	// keyHistories is indexed by the grant's position. It is nil before a track_keys entry.
 	keyHistories map[uint64]*keyHistory
 	byFormerKey  map[entry.PublicKey][]*Grant
+	// untrackedRotationCount is the sum of CountUntrackedRotations.
+	untrackedRotationCount int
+	// issuerKeys is indexed by the position of a flattened copy.
+	issuerKeys  map[uint64][]entry.PublicKey
+	byIssuerKey map[entry.PublicKey][]*Grant
 
 	revocations         []*Revocation
 	revocationsByDigest map[entry.Hash]*Revocation
 	revocationsByKey    map[entry.PublicKey][]*Revocation
 	// revocationBytes bounds the encoding of revocations and their reinstatements.
 	revocationBytes int
+	// charges is indexed by account, and is nil before the final backfill. chargeCount is its sum, and
+	// limitedChargeCount omits what exceeds the highest limit of an account.
+	charges                         map[entry.Hash]int
+	chargeCount, limitedChargeCount int
 }
 
 // NewState returns the state before the genesis, which has no grants.
@@ -137,6 +146,7 @@ func (s *State) applyAction(grant *Grant, e *entry.Entry, position uint64) {
 		s.revokeSubtree(s.grants[e.Revoke.Grant], position)
 	case entry.KindReinstate:
 		s.addReinstaters(s.revocationsByDigest[e.Reinstate.Revocation], listIdentities(grant)...)
+		s.chargeAccount(s.getAccount(grant), 1)
 	case entry.KindRotate:
 		s.recordRotation(s.grants[e.Rotate.Grant], grant)
 		s.rotateKey(s.grants[e.Rotate.Grant], e.Rotate, position)
@@ -147,6 +157,7 @@ func (s *State) addGrant(grant *Grant) {
 	s.grants[grant.Position], s.ordered = grant, append(s.ordered, grant)
 	s.maxEncodedBytes += grant.computeMaxBytes()
 	if grant.Position != entry.RootGrant {
+		s.untrackedRotationCount += len(grant.Rotations)
 		grant.Issuers = s.listIssuers(s.grants[grant.Parent])
 		s.children[grant.Parent] = append(s.children[grant.Parent], grant)
 		s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
@@ -179,6 +190,7 @@ func (s *State) rotateKey(grant *Grant, rotate *entry.Rotate, position uint64) {
 		grant.Roots = rotate.Roots
 		return
 	}
+	s.untrackedRotationCount++
 	deleteFromIndex(s.byKey, grant.PublicKey, func(other *Grant) bool { return other == grant })
 	grant.PublicKey = rotate.PublicKey
 	s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
@@ -195,6 +207,7 @@ func (s *State) PruneGrants(timestamp int64) {
 			return false
 		}
 		delete(s.grants, grant.Position)
+		s.untrackedRotationCount -= s.CountUntrackedRotations(grant)
 		s.maxEncodedBytes -= grant.computeMaxBytes()
 		parents[grant.Parent], keys[grant.PublicKey] = true, true
 		return true
@@ -206,6 +219,7 @@ func (s *State) PruneGrants(timestamp int64) {
 		deleteFromIndex(s.byKey, key, hasEnded)
 	}
 	s.pruneKeyHistories()
+	s.pruneIssuerKeys()
 }
 
 func deleteFromIndex[Key comparable](index map[Key][]*Grant, key Key, shouldDelete func(*Grant) bool) {

@@ -23,8 +23,32 @@ The replica that admits an entry puts the missing revocations before it, and the
 
 ## Grants from before the upgrade
 
-The state lacks earlier rotations, so `revoke` names those grants and fails, as it did. Flattened copies have no recorded original. `revoke` matches an operator's
-later grant by holder, subject and expiry, and ends it by position. That needs the port's majority, and the command fails without it.
+The state lacked earlier rotations and the originals of flattened copies, so a forwarded revocation missed both. Each leader now derives them from the history and appends
+[`backfill`](../../docs/format.md#backfill) entries. `status` reports `backfill_pending` until then, and `upgrade finalize` waits.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which entry? | A new kind, which clients cannot submit. | Fields in `track_keys`: stored ones have none, and clients can submit it. |
+| Who derives it? | The leader, which retries by itself. | `upgrade finalize`. An interrupted command, or a restore from an older backup, would leave the gap. |
+| What if the revocation comes first? | The backfill ends what it missed. | Delaying revocations, so that one shard waits for another. |
+| Is it proved? | No, as with inherited facts. A faulty leader can omit a key, or link a grant to a key that the grant's own ancestor revokes. It adds no authority. | Embedded records. They cannot show that a list is complete, or that a grant is a copy. |
+
+No release recorded that a grant is a copy, so `internal/keyhistory` matches holder, subject and expiry. A copy keeps 32 issuer keys, the latest first. It stays the operator's child:
+a broker's own `revoke` cannot end it. `revoke` still applies the same match itself, for level 1 and for a key that a broker has held only in another shard since the backfill.
+
+## Room for revoked keys
+
+One broker could fill the shared 48 MiB for good. Each revocation and reinstatement is now charged to the subject path of the operator's grant above its signer, which a broker cannot
+change. An account is admitted while it has fewer charges than remain of 131,072. One broker thus stops at 65,536, where it had about 184,000, and exhausting the room takes 18 accounts.
+
+| Rejected | Why |
+|---|---|
+| A share for each key or signer path | A broker creates both freely. |
+| An equal share for each account | An operator may have 100,000 direct children. |
+| Charging from the first revocation | That changes the hash of stored checkpoints. It starts at the final backfill. |
+| Refusing a forwarded revocation beyond its account's limit | It ends a live grant. The excess counts against no other account instead. |
+
+A node's pool of 128 MiB has no accounts. A broker that races different revocations into many shards could still fill it, which `status` reports.
 
 ## Type prefixes
 
@@ -39,4 +63,5 @@ They are refused where they would restrict nothing, and beside `erase`. A tombst
 | `TestSubmitNamesAShardThatWasCreatedWhileTheRootKeysSigned` | The revocation must now end the key in the new shard. |
 | `TestRotateAndRevokeCoverEveryGrantOfAKey` | One entry ends both grants, and a repeat adds none. |
 | `TestCopyIssuesNoGrantToAKeyThatWasRevokedSinceItsSelection` | Passes. A new expected failure covers a replaced key. |
+| `TestRevocationFollowsInheritedRotationsFromBeforeTheUpgrade` | The revocation must end the grant that it used to name. |
 | Those that grant a revoked key again | Pass `--reinstate`. |

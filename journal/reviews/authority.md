@@ -22,8 +22,8 @@ Each test failed before its fix.
 | A new key without a pin takes its sole grant. | Agreed. An enrollment and a stranger who came first leave the same log, so only the holder can supply the fact. |
 | A late renewal looks like a former issuer's grant. | Agreed, for the same reason, but the default must refuse. An issuer whose types are disjoint from the later grant's can still renew. |
 | A port decides alone after 0.5 s. | Disagreed: the answer depends on a fault. Waiting would stop each key's first append in a port that is cut off. A port could inherit consent as a fact. [Fixed since](../decisions/consent-pins.md). |
-| Brokers share 48 MiB, which 184,366 revocations fill. | Disagreed. A share for each broker needs its subtree in the fact, since keys and subjects are free. Now a known issue. |
-| Rotations and flattened copies from before the upgrade do not converge. | Disagreed, since the history has the rotations. `revoke` fails, but `status` passes. Now a known issue; its test covers the rotation. |
+| Brokers share 48 MiB, which 184,366 revocations fill. | Disagreed. A share for each broker needs its subtree in the fact, since keys and subjects are free. [Fixed since](../decisions/converging-revocations.md#room-for-revoked-keys). |
+| Rotations and flattened copies from before the upgrade do not converge. | Disagreed, since the history has the rotations. `revoke` fails, but `status` passes. [Fixed since](../decisions/converging-revocations.md#grants-from-before-the-upgrade). |
 | A forwarded revocation embeds no receipt. | Agreed, now that `status` reports it when another grant made its signer current. |
 | A grant that an ancestor rotated is only named. | Agreed. The revoked key did not choose its successor. |
 | A follower's entry can precede a revocation that the leader's node knows. | Agreed. No receipt or successful `revoke` yet says that this shard has it. |

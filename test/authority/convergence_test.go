@@ -22,7 +22,11 @@ func (f *fixture) waitUntilRevoked(name string, shard entry.ShardName) {
 
 // startFixtureWithSpareNode returns a country with the shard nl, and a node that holds neither it nor the registry.
 func startFixtureWithSpareNode(t *testing.T) (*fixture, *devcluster.Process) {
-	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 3, ReplicaCount: 1})
+	return startFixtureWithSpareNodeAt(t, entry.LatestFeatureLevel, "nl")
+}
+
+func startFixtureWithSpareNodeAt(t *testing.T, level entry.FeatureLevel, shards ...entry.ShardName) (*fixture, *devcluster.Process) {
+	f := startFixtureWith(t, devcluster.Options{Shards: shards, NodeCount: 3, ReplicaCount: 1, FeatureLevel: level})
 	registry := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl"))
 	hosts := slices.Concat(registry.ListReplicaNodes("nl"), registry.ListReplicaNodes("nl/_registry"))
 	return f, f.GetNode(slices.DeleteFunc(slices.Clone(registry.ListNodes()), func(node entry.Node) bool { return slices.Contains(hosts, node) })[0].Name)
@@ -45,6 +49,35 @@ func TestRevocationReachesAShardWhoseOnlyNodeWasDown(t *testing.T) {
 	f.MustStart(spare)
 	f.waitUntilRevoked("thief", "nl/ams")
 	f.waitUntilRevoked("local", "nl/ams")
+	f.MustRun("", "status", "--wait")
+}
+
+func TestForwardedRevocationEndsGrantsThatWereRotatedOrFlattenedBeforeTheUpgrade(t *testing.T) {
+	f, spare := startFixtureWithSpareNodeAt(t, entry.FeatureLevelInitial, "nl", "nl/rtm")
+	if host := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl")).ListReplicaNodes("nl/rtm")[0]; host.Name != spare.Name {
+		f.MustRun("", "shard", "move", "nl/rtm", "--from", host.Name, "--to", spare.Name)
+	}
+	f.issueGrant("admin", "nl/rtm", "rotated", "append")
+	f.runAs("rotated", "rotate", "nl/rtm", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
+	for _, name := range []string{"first", "second"} {
+		f.issueGrant("admin", "nl/*", name+"-broker", "append,read,grant")
+		f.issueGrant(name+"-broker", "nl", name+"-scanner", "append")
+		f.issueGrant("admin", "nl/rtm", name+"-scanner", "append")
+	}
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.MustRun("", "status", "--check")
+	f.MustRun("", "checkpoint", "nl/rtm")
+
+	spare.Stop()
+	for _, name := range []string{"rotated", "first-broker"} {
+		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
+			t.Fatalf("expected a receipt of nl, and a failure: %s", result)
+		}
+	}
+	f.MustStart(spare)
+	f.waitUntilRevoked("thief", "nl/rtm")
+	f.waitUntilRevoked("first-scanner", "nl/rtm")
+	f.appendEvent("second-scanner", "nl/rtm")
 	f.MustRun("", "status", "--wait")
 }
 

@@ -30,8 +30,9 @@ func TestRevocationFollowsInheritedRotationsFromBeforeTheUpgrade(t *testing.T) {
 	original := testutil.Must(f.Client.ListGrants(harness.NewContext(t), country, intermediate.GetSigner().GetPublicKey()))[0]
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(original.Position))
 	for _, pattern := range []string{"nl/ams", "nl/*"} {
-		if revocation := f.Run("", "revoke", pattern, "--public-key", formatKey(stolen)); revocation.ExitCode == 0 || !strings.Contains(revocation.Stderr, formatKey(thief)) {
-			t.Errorf("expected a failure that names the stolen key's successor in the port: %s", revocation)
+		f.MustRun("", "revoke", pattern, "--public-key", formatKey(stolen))
+		if result := thief.AppendEntries(harness.NewContext(t), port, entry.Entry{Kind: entry.KindEvents})[0]; entry.GetCode(result.Err) != entry.CodeGrantRevoked {
+			t.Errorf("after the revocation in %s, the stolen key's successor got %v in the port, expected %s", pattern, result.Err, entry.CodeGrantRevoked)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import {
   isAscending,
   type KeySet,
 } from "./authority.js";
+import { type Backfill, decodeBackfill } from "./backfill.js";
 import { type Change, decodeChange } from "./changes.js";
 import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { decodeEpoch, type Epoch } from "./epoch.js";
@@ -88,6 +89,7 @@ export type Fields =
   | Split
   | Inherit
   | Epoch
+  | Backfill
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
@@ -119,7 +121,7 @@ export const isStub = (event: EventBody | EventStub): event is EventStub => "era
 
 /** Reports whether replicas derive entries of `kind`, which nobody signs. */
 export const isDerived = (kind: Fields["kind"]): boolean =>
-  kind === "checkpoint" || kind === "inherit" || kind === "epoch";
+  kind === "checkpoint" || kind === "inherit" || kind === "epoch" || kind === "backfill";
 
 /** Reports whether a grant, or the root keys, must authorize entries of `kind`. */
 export const needsGrant = (kind: Fields["kind"]): boolean =>
@@ -234,6 +236,8 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return { kind: "reinstate", revocation: decoder.readFixed(HASH_SIZE) };
     case 15:
       return { kind: "track_keys" };
+    case 16:
+      return decodeBackfill(decoder);
     case 14:
       return decodeEpoch(decoder);
     default:

@@ -122,8 +122,8 @@ export class GrantImport {
   replaceAuthority(port: State, timestamp: bigint): void {
     for (const grant of this.state.grants.values()) grant.revokedAt = this.origins.get(grant.position)?.revokedAt ?? 0n;
     pruneGrants(this.state, timestamp);
-    const { grants, isTrackingKeys, revocations } = this.state;
-    Object.assign(port, { grants, isTrackingKeys, revocations });
+    const { grants, isTrackingKeys, revocations, charges } = this.state;
+    Object.assign(port, { grants, isTrackingKeys, revocations, charges });
   }
 }
 

@@ -1,12 +1,21 @@
+import { MAX_ISSUER_KEY_COUNT } from "./backfill.js";
 import { Decoder, encodeBytes, encodeList, encodeUint8, encodeVarint, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { decodeEntry, type RevokeKey } from "./entry.js";
 import { computeDigest } from "./record.js";
 import type { StateSection } from "./sections.js";
-import type { State } from "./state.js";
+import { acceptsIssuerKeys, type State } from "./state.js";
 
 /** The limit of the subject paths that one revocation records. */
 export const MAX_SIGNER_PATH_COUNT = 16;
-const FactType = { tracking: 1, keyHistory: 2, revocation: 3, reinstater: 4 };
+const FactType = {
+  tracking: 1,
+  keyHistory: 2,
+  revocation: 3,
+  reinstater: 4,
+  issuerKeys: 5,
+  finalBackfill: 6,
+  account: 7,
+};
 
 /** An accepted `revoke_key` entry. Its digest, paths and reinstaters are in hex. */
 export interface Revocation extends RevokeKey {
@@ -41,6 +50,14 @@ function listFacts(state: State): Buffer[] {
     for (const identity of [...reinstaters].sort())
       facts.push([encodeUint8(FactType.reinstater), decodeHex(digest + identity)]);
   }
+  for (const { position, issuerKeys } of state.grants.values()) {
+    if (issuerKeys.length > 0)
+      facts.push([encodeUint8(FactType.issuerKeys), encodeVarint(position), encodeList(issuerKeys)]);
+  }
+  if (state.charges) facts.push([encodeUint8(FactType.finalBackfill)]);
+  for (const [account, count] of [...(state.charges ?? [])].sort(([first], [second]) => (first < second ? -1 : 1))) {
+    facts.push([encodeUint8(FactType.account), decodeHex(account), encodeVarint(count)]);
+  }
   return facts.map((parts) => Buffer.concat(parts));
 }
 
@@ -68,6 +85,24 @@ export function applyFact(state: State, decoder: Decoder, mapPosition = (positio
     decoder.ensureEnd();
     if (fields.kind === "revoke_key")
       state.revocations.set(digest, { ...fields, digest, data, position, signerPaths, reinstaters: new Set() });
+  } else if (type === FactType.issuerKeys && state.isTrackingKeys) {
+    const grant = state.grants.get(mapPosition(decoder.readVarint()));
+    const issuerKeys = decoder.readList(() => decoder.readFixed(KEY_SIZE), 1, MAX_ISSUER_KEY_COUNT);
+    decoder.ensure(grant !== undefined && acceptsIssuerKeys(state, grant), "invalid issuer keys");
+    decoder.ensureEnd();
+    if (grant) grant.issuerKeys = issuerKeys;
+  } else if (type === FactType.finalBackfill && state.isTrackingKeys && !state.charges) {
+    decoder.ensureEnd();
+    state.charges = new Map();
+  } else if (type === FactType.account && state.charges) {
+    const account = readHash();
+    const count = decoder.readVarint();
+    decoder.ensure(
+      /[^0]/.test(account) && !state.charges.has(account) && count > 0n && count < 2n ** 31n,
+      "invalid account",
+    );
+    decoder.ensureEnd();
+    state.charges.set(account, count);
   } else {
     decoder.ensure(type === FactType.reinstater, `a fact of type ${type} is unknown or out of order`);
     const revocation = state.revocations.get(readHash());

@@ -1,11 +1,12 @@
 import { type KeySet, Permission } from "./authority.js";
+import type { Backfill } from "./backfill.js";
 import { computeHash, HASH_SIZE } from "./encoding.js";
 import type { RevokeKey } from "./entry.js";
 import { ensure } from "./errors.js";
 import { MAX_SIGNER_PATH_COUNT } from "./key_facts.js";
 import { getCountry } from "./names.js";
 import type { DecodedRecord } from "./record.js";
-import { getGrantPath, type Grant, isLive, type State } from "./state.js";
+import { acceptsIssuerKeys, getGrantPath, type Grant, isFromOperator, isLive, type State } from "./state.js";
 
 /** The key and the subject path of the root keys. */
 const ROOT_IDENTITY = Buffer.alloc(HASH_SIZE);
@@ -34,6 +35,78 @@ export function revokeGrants(state: State, position: bigint, isTarget: (grant: G
   }
 }
 
+/** Returns the test for the grants that `key` controls, and for the flattened copies of the grants below it. */
+function createDependencyTest(state: State, key: Buffer): (grant: Grant) => boolean {
+  const isKey = (other: Buffer) => other.equals(key);
+  const isControlled = (grant: Grant) =>
+    isKey(getKey(grant)) || grant.formerKeys.slice(grant.replacedKeyCount).some(isKey);
+  const held = [...state.grants.values()].filter(
+    (grant) => (isKey(getKey(grant)) || grant.formerKeys.some(isKey)) && isFromOperator(state, grant),
+  );
+  const issuerKeys = held.length === 0 ? [key] : [];
+  for (const grant of held.filter(isControlled)) {
+    const keys = [...grant.formerKeys, getKey(grant)];
+    issuerKeys.push(...keys.slice(0, keys.findIndex(isKey) + 1));
+  }
+  return (grant) =>
+    isControlled(grant) || grant.issuerKeys.some((recorded) => issuerKeys.some((other) => other.equals(recorded)));
+}
+
+/** Charges the first least charged account of `grants`, unless one of them has none. */
+function chargeAccount(state: State, grants: Grant[]): void {
+  const getCount = (account: string) => state.charges?.get(account) ?? 0n;
+  let selected: string | undefined;
+  for (const grant of grants) {
+    const broker = getGrantPath(state, grant.position).at(-3);
+    if (!broker) return;
+    const account = computeSubjectPath(state, broker);
+    if (selected === undefined || getCount(account) < getCount(selected)) selected = account;
+  }
+  if (selected !== undefined) state.charges?.set(selected, getCount(selected) + 1n);
+}
+
+/** Judges and applies a `backfill` entry. */
+export function applyBackfill(state: State, { position, timestamp }: DecodedRecord, { grants }: Backfill): void {
+  ensure(grants.length > 0 || !state.charges, "invalid_target", "the shard already has its final backfill");
+  const additions = new Map(
+    grants.map((added) => {
+      const grant = state.grants.get(added.position);
+      ensure(
+        grant &&
+          added.formerKeys.length === grant.rotations.length - grant.formerKeys.length &&
+          (added.issuerKeys.length === 0 || acceptsIssuerKeys(state, grant)),
+        "invalid_target",
+        `grant ${added.position} does not lack these keys`,
+      );
+      return [grant, added];
+    }),
+  );
+  state.isTrackingKeys = true;
+  if (grants.length === 0) {
+    state.charges = new Map();
+    return;
+  }
+  for (const [grant, { formerKeys, replacedKeyCount, issuerKeys }] of additions) {
+    grant.replacedKeyCount = grant.replacedKeyCount > 0 ? grant.replacedKeyCount + formerKeys.length : replacedKeyCount;
+    grant.formerKeys.unshift(...formerKeys);
+    grant.issuerKeys.push(...issuerKeys);
+  }
+  for (const { key, signer, signerPaths } of state.revocations.values()) {
+    const isDependent = createDependencyTest(state, key);
+    const isSigner = (issuer: Grant) =>
+      getKey(issuer).equals(signer) || signerPaths.includes(computeSubjectPath(state, issuer));
+    revokeGrants(
+      state,
+      position,
+      (grant) =>
+        additions.has(grant) &&
+        isLive(grant, timestamp) &&
+        isDependent(grant) &&
+        getGrantPath(state, grant.parent).some(isSigner),
+    );
+  }
+}
+
 /** Judges and applies a `revoke_key` entry. `authenticateRoots` checks its signatures as those of the root keys. */
 export function applyRevocation(
   state: State,
@@ -56,14 +129,16 @@ export function applyRevocation(
     const isSigned = entry.signatures.every((signature) => signature.key.equals(signer));
     ensure(isSigned && signerGrants.length > 0, "wrong_key", "the signer holds no live grant");
   }
-  const paths = signerGrants
-    .filter((grant) => grant.position !== 0n && grant.depth > 0 && grant.permissions & Permission.grant)
-    .map((grant) => computeSubjectPath(state, grant));
+  const delegatingGrants = signerGrants.filter(
+    (grant) => grant.position !== 0n && grant.depth > 0 && grant.permissions & Permission.grant,
+  );
+  chargeAccount(state, key.equals(signer) ? signerGrants : delegatingGrants);
+  const isDependent = createDependencyTest(state, key);
+  const paths = delegatingGrants.map((grant) => computeSubjectPath(state, grant));
   const signerPaths = [...new Set(paths)].slice(0, MAX_SIGNER_PATH_COUNT);
   revokeGrants(state, position, (grant) => {
     const isHeld = getKey(grant).equals(key);
-    const isControlled = isHeld || grant.formerKeys.slice(grant.replacedKeyCount).some((former) => former.equals(key));
-    if (!isControlled || !isLive(grant, timestamp)) return false;
+    if (!isDependent(grant) || !isLive(grant, timestamp)) return false;
     return (
       (isHeld && key.equals(signer)) ||
       getGrantPath(state, grant.parent).some((issuer) => getKey(issuer).equals(signer))
@@ -77,6 +152,7 @@ export function applyReinstatement(state: State, signer: Grant, digest: Buffer):
   const revocation = state.revocations.get(digest.toString("hex"));
   ensure(revocation, "invalid_target", "the shard has no such revocation");
   for (const identity of listIdentities(state, signer)) revocation.reinstaters.add(identity);
+  chargeAccount(state, [signer]);
 }
 
 /** Throws `key_revoked` if a revocation bars `recipient` from a child of the grant at `issuerPosition`. */

@@ -32,9 +32,11 @@ export interface Grant extends GrantFields {
   /** The position of the revocation, or 0. */
   revokedAt: bigint;
   rotations: bigint[];
-  /** The keys that rotations have replaced since `track_keys`, and how many of them precede the last rotation by an ancestor. */
+  /** The keys that rotations have replaced, and how many of them precede the last rotation by an ancestor. */
   formerKeys: Buffer[];
   replacedKeyCount: number;
+  /** For a flattened copy, the keys that control the ancestors of its original. */
+  issuerKeys: Buffer[];
   streams: Map<number, { session: number; lastSequence: bigint }>;
 }
 
@@ -54,6 +56,8 @@ export interface State {
   isTrackingKeys: boolean;
   /** By digest in hex, and inserted in the order of their acceptance. */
   revocations: Map<string, Revocation>;
+  /** By account in hex. Set from the final backfill on. */
+  charges?: Map<string, bigint>;
   splits: AcceptedSplit[];
   /** Set if the genesis names a predecessor. */
   inheritance?: Inheritance;
@@ -90,6 +94,7 @@ export function createGrant(fields: GrantFields, position: bigint, parent: bigin
     rotations: [],
     formerKeys: [],
     replacedKeyCount: 0,
+    issuerKeys: [],
     streams: new Map(),
   };
 }
@@ -111,6 +116,13 @@ export function getGrantPath(state: State, position: bigint): Grant[] {
   if (!grant) return [];
   return position === 0n ? [grant] : [grant, ...getGrantPath(state, grant.parent)];
 }
+
+/** Reports whether the parent of `grant` is a child of the root keys. */
+export const isFromOperator = (state: State, grant: Grant): boolean => getGrantPath(state, grant.position).length === 3;
+
+/** Reports whether a backfill may still record `grant` as a flattened copy. */
+export const acceptsIssuerKeys = (state: State, grant: Grant): boolean =>
+  isFromOperator(state, grant) && !state.charges && grant.issuerKeys.length === 0;
 
 /** Returns a copy of `getGrantPath` that later revocations and rotations do not change. */
 export function copyGrantPath(state: State, position: bigint): Grant[] {

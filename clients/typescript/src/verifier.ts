@@ -27,7 +27,14 @@ import {
   type LogRecord,
 } from "./record.js";
 import { checkGenesisKeys, Registry } from "./registry.js";
-import { applyReinstatement, applyRevocation, checkRecipient, recordRotation, revokeGrants } from "./revocation.js";
+import {
+  applyBackfill,
+  applyReinstatement,
+  applyRevocation,
+  checkRecipient,
+  recordRotation,
+  revokeGrants,
+} from "./revocation.js";
 import { isValidKey } from "./signature.js";
 import {
   createGrant,
@@ -180,6 +187,10 @@ export class Verifier {
       applyRevocation(this.state, record, fields, () => this.authenticateSigner(record));
       return "";
     }
+    if (fields.kind === "backfill") {
+      applyBackfill(this.state, record, fields);
+      return "";
+    }
     if (fields.kind === "track_keys") {
       ensure(!this.state.isTrackingKeys, "invalid_target", "the shard already tracks former keys");
       this.state.isTrackingKeys = true;
@@ -264,7 +275,10 @@ export class Verifier {
   private applyFields(
     record: DecodedRecord,
     signer: Grant,
-    fields: Exclude<Fields, { kind: "genesis" | "checkpoint" | "revoke_key" | "track_keys" | "inherit" | "epoch" }>,
+    fields: Exclude<
+      Fields,
+      { kind: "genesis" | "checkpoint" | "revoke_key" | "track_keys" | "inherit" | "epoch" | "backfill" }
+    >,
   ) {
     switch (fields.kind) {
       case "events": {

@@ -214,9 +214,12 @@ func (a *Applier) applyProposal(proposal *Proposal, conditions *batchConditions,
 	a.appendEpochRecord(proposal.epoch, timestamp, builder)
 	for i, prepared := range proposal.prepared {
 		result := Result{Prepared: prepared, Timestamp: timestamp, Err: v.Check(prepared, timestamp)}
-		if prepared.Entry.Kind == entry.KindInherit {
+		switch {
+		case prepared.Entry.Kind == entry.KindInherit:
 			prepared, result.Err = v.ResolveInherit(prepared, timestamp)
-		} else if result.Err == nil {
+		case prepared.Entry.Kind == entry.KindBackfill:
+			result.Err = v.CheckBackfill(prepared, timestamp)
+		case result.Err == nil:
 			result.Err = checkFence(v, proposal.prepared[:i])
 		}
 		condition := conditions.takeCondition(i)

@@ -3,11 +3,11 @@ package revocations
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -140,9 +140,20 @@ func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
 	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil), revocation)
 	log.AppendData(revocation.Encode())
 	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
-	var err error
-	if _, isLive := log.CopyVerifier().FindLiveGrant(stolen.Grant); isLive && tracker.CheckConvergence(0) == nil {
-		err = errors.New("the rotated grant is live, and the tracker reports nothing")
+	if !NeedsBackfill(log.CopyVerifier()) {
+		t.Fatal("the rotated grant is live, and nothing is reported")
 	}
-	testutil.ExpectFailure(t, "the rotated grant is live", err)
+	history := keyhistory.History{}
+	for position := uint64(entry.GenesisPosition); position <= log.GetPosition(); position++ {
+		history.AddRecord(position, 0, testutil.Must(entry.Decode(log.GetRecord(position).Data)))
+	}
+	for _, data := range slices.Concat(testutil.Must(history.BuildFormerKeys(log.CopyVerifier())), history.BuildIssuerKeys(log.CopyVerifier(), nil)) {
+		log.AppendData(data)
+	}
+	if _, isLive := log.CopyVerifier().FindLiveGrant(stolen.Grant); isLive {
+		t.Fatal("the rotated grant is live after the backfill")
+	}
+	if NeedsBackfill(log.CopyVerifier()) {
+		t.Fatal("NeedsBackfill is true after the final backfill")
+	}
 }

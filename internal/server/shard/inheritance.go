@@ -49,22 +49,22 @@ func (s *Runner) importGrants(ctx context.Context) error {
 		return err
 	}
 	// The first entry restarts a partial import of another state, and is refused after one of the same.
-	if err := s.proposeInherited(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
+	if err := s.proposeDerived(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
 		return err
 	}
 	(*commitTarget)(s).UseVerifier(func(state *verifier.Verifier) {
 		entries = entries[min(state.GetInheritance().NextIndex, len(entries)):]
 	})
 	for encodings := range slices.Chunk(entries, maxImportBatchEntries) {
-		if err := s.proposeInherited(ctx, encodings); err != nil && s.isPending.Load() {
+		if err := s.proposeDerived(ctx, encodings); err != nil && s.isPending.Load() {
 			return err
 		}
 	}
 	return nil
 }
 
-// proposeInherited returns the verdict on the last of encodings, which is valid only after all the others.
-func (s *Runner) proposeInherited(ctx context.Context, encodings [][]byte) error {
+// proposeDerived returns the verdict on the last of encodings, which is valid only after all the others.
+func (s *Runner) proposeDerived(ctx context.Context, encodings [][]byte) error {
 	prepared, submissions := verifier.Prepare(s.id, encodings), make([]replica.Submission, len(encodings))
 	for i := range prepared {
 		submissions[i].Prepared = &prepared[i]

@@ -23,6 +23,7 @@ type unansweredTag struct{}
 func (s *Runner) handleAuthorityChange() {
 	s.permissions.Store(&sync.Map{})
 	s.revocations.Invalidate()
+	s.updateBackfillStatus()
 	s.authorityChanges.Notify()
 }
 

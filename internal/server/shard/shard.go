@@ -87,6 +87,8 @@ type Environment struct {
 	GetPeerClient func(entry.Node) apiconnect.PeerServiceClient
 	// FetchInheritance submits a port's planned split if necessary, and returns what the port inherits.
 	FetchInheritance func(context.Context, registry.ShardDefinition) (verifier.InheritanceSource, error)
+	// BuildBackfill returns the next backfill entries of a shard.
+	BuildBackfill func(context.Context, entry.ShardName) ([][]byte, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
 	ObserveStages func(*commit.StageTimes)
 	// CompactCopies removes a shard's erased content from the node's caches and snapshots.
@@ -140,6 +142,8 @@ type Runner struct {
 	// isPending is set while a port that inherits has not applied the end of its import.
 	inherits  bool
 	isPending atomic.Bool
+	// lacksBackfill is revocations.NeedsBackfill of the applied state.
+	lacksBackfill atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool
 	// needsSalvage is set when the store cannot be repaired in place.
@@ -242,7 +246,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

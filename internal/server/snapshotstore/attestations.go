@@ -54,7 +54,7 @@ func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
 	position := log.GetPosition()
 	start := max(s.attestedThrough, s.getOldestCheckpoint(position))
 	// A grant's attestations precede its revocation.
-	for _, kind := range []entry.Kind{entry.KindAttest, entry.KindRevoke, entry.KindRevokeKey} {
+	for _, kind := range []entry.Kind{entry.KindAttest, entry.KindRevoke, entry.KindRevokeKey, entry.KindBackfill} {
 		for after := start; after < position; {
 			var err error
 			if after, err = visitEntries(log, kind, after, position, s.applyEntry); err != nil {
@@ -94,7 +94,7 @@ func (s *shardStore) applyEntry(position uint64, decoded *entry.Entry) {
 			}
 			// The zero state is that of a pruned grant.
 			grant := s.getGrant(a.Grant)
-			return grant.RevokedAt == position || grant.Position != a.Grant && a.Key == decoded.RevokeKey.PublicKey
+			return grant.RevokedAt == position || grant.Position != a.Grant && decoded.RevokeKey != nil && a.Key == decoded.RevokeKey.PublicKey
 		}
 		for _, manifest := range s.manifests {
 			manifest.attesters = slices.DeleteFunc(manifest.attesters, isRevoked)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
@@ -106,7 +107,7 @@ func (s UpgradeStatus) checkNodeSupport() error {
 }
 
 // FinalizeUpgrade raises the country to entry.LatestFeatureLevel once all replicas have scanned their records,
-// and waits until each node that answers has applied that.
+// and waits until each node that answers has applied that, and the backfill of its shards.
 func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 	var status UpgradeStatus
 	err := o.waitUntil(ctx, func() (_ string, err error) {
@@ -139,6 +140,11 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 		for _, report := range cluster.reports {
 			if report.MaxFeatureLevel >= uint32(entry.LatestFeatureLevel) && report.FeatureLevel < uint32(entry.LatestFeatureLevel) {
 				return "node " + report.NodeName + " to apply the feature level", nil
+			}
+			for _, shard := range report.GetShards() {
+				if slices.ContainsFunc(shard.GetProblems(), func(problem *api.Problem) bool { return problem.GetCode() == keyhistory.ProblemBackfillPending }) {
+					return "node " + report.NodeName + " to record the keys of rotated and flattened grants", nil
+				}
 			}
 		}
 		return "", nil

@@ -68,7 +68,7 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 		return errors.New("the port has not finished its import")
 	case e.Kind == spec.KindRevokeKey:
 		return t.revokeKey(e)
-	case e.Kind == spec.KindTrackKeys:
+	case e.Kind == spec.KindTrackKeys, e.Kind == spec.KindBackfill: // The keys in a backfill are not modelled.
 		t.isTrackingKeys = true
 		return nil
 	}

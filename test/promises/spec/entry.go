@@ -33,6 +33,7 @@ const (
 	KindReinstate = 13
 	KindEpoch     = 14
 	KindTrackKeys = 15
+	KindBackfill  = 16
 )
 
 // The permission bits that entries need.
@@ -195,6 +196,13 @@ func (e *Entry) readFields(r *reader) {
 	case KindReinstate:
 		r.readFixed(32) // digest
 	case KindTrackKeys:
+	case KindBackfill:
+		for range r.readCount() {
+			r.readVarint()                  // grant
+			r.readVarint()                  // replaced count
+			r.readFixed(32 * r.readCount()) // former keys
+			r.readFixed(32 * r.readCount()) // issuer keys
+		}
 	case KindRotate:
 		if e.TargetGrant = r.readVarint(); e.TargetGrant == 0 {
 			e.readRoots(r)

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	backfillPollInterval  = 100 * time.Millisecond
+	maxBackfillRetryDelay = 5 * time.Second
+)
+
+// updateBackfillStatus updates lacksBackfill. It requires verifierMutex.
+func (s *Runner) updateBackfillStatus() {
+	s.lacksBackfill.Store(revocations.NeedsBackfill(s.applier.GetVerifier()))
+}
+
+func (s *Runner) isBackfillPending() bool {
+	return s.lacksBackfill.Load() && s.env.GetRegistry().IsUpgraded()
+}
+
+func (s *Runner) appendBackfillProblem(problems []*api.Problem) []*api.Problem {
+	if !s.isBackfillPending() {
+		return problems
+	}
+	return append(problems, &api.Problem{
+		Code:    keyhistory.ProblemBackfillPending,
+		Message: fmt.Sprintf("revocations can miss the grants of %s that were rotated or flattened before `chainlog upgrade finalize`", s.name),
+		Remedy:  "restore the majority of each shard of the country; the leader then records their keys, and otherwise logs why it cannot",
+	})
+}
+
+// isBackfillDue is isBackfillPending, and also true if the shard must start charging revocations.
+func (s *Runner) isBackfillDue() bool {
+	s.verifierMutex.Lock()
+	s.updateBackfillStatus()
+	needsAccounts := s.applier.GetVerifier().GetRevocations().NeedsAccounts()
+	s.verifierMutex.Unlock()
+	return s.isBackfillPending() || needsAccounts && s.hasKeyEntries()
+}
+
+// runBackfill appends the backfill entries that the shard lacks whenever this replica leads.
+func (s *Runner) runBackfill(ctx context.Context) {
+	for backoff := (retry.Backoff{MaxDelay: maxBackfillRetryDelay}); ctx.Err() == nil; {
+		if !s.isBackfillDue() || !s.status.Load().IsLeader {
+			wait.Sleep(ctx, backfillPollInterval)
+		} else if err := s.appendBackfill(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("the backfill of keys failed, and will be repeated", "error", err)
+			wait.Sleep(ctx, backoff.GetNextDelay(retry.ConvertError(err)))
+		}
+	}
+}
+
+// appendBackfill proposes one entry at a time, so that the final one cannot follow a refused one.
+func (s *Runner) appendBackfill(ctx context.Context) error {
+	encodings, err := s.env.BuildBackfill(ctx, s.name)
+	for index := 0; index < len(encodings) && err == nil; index++ {
+		err = s.proposeDerived(ctx, encodings[index:index+1])
+	}
+	return err
+}
