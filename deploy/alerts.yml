@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} finds no valid object for evicted records of {{ $labels.shard }}."
           runbook: docs/operations.md#an-object-is-lost
+      - alert: ChainlogArchiveIsBehind
+        expr: min by (shard) (chainlog_shard_archive_age_seconds and on (instance, shard) chainlog_shard_is_leader == 1) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The loss of all disks would lose the last {{ $value | humanizeDuration }} of {{ $labels.shard }}."
+          runbook: docs/object-store.md#the-store-as-a-backup
       - alert: ChainlogWitnessConflict
         expr: chainlog_node_problem{code="witness_conflict"} == 1
         labels: {severity: critical}

@@ -145,3 +145,18 @@ tests:
             exp_annotations:
               summary: The disk of fast will be full within 3 days.
               runbook: docs/operations.md#a-disk-is-full
+  - name: the archive is behind by its leader's age
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_shard_is_leader{instance="a", shard="nl/rtm"}', values: 1+0x6}
+      - {series: 'chainlog_shard_archive_age_seconds{instance="a", shard="nl/rtm"}', values: 2 3 0 30 30 30 30}
+      - {series: 'chainlog_shard_archive_age_seconds{instance="isolated", shard="nl/rtm"}', values: 0+0x6}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ChainlogArchiveIsBehind, exp_alerts: []}
+      - eval_time: 5m
+        alertname: ChainlogArchiveIsBehind
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: nl/rtm}
+            exp_annotations:
+              summary: The loss of all disks would lose the last 30s of nl/rtm.
+              runbook: docs/object-store.md#the-store-as-a-backup

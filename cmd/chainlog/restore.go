@@ -17,24 +17,36 @@ import (
 
 func newRestoreCommand(app *application) *cobra.Command {
 	var uploadsMissing bool
+	var storeFlags storeRestoreFlags
 	command := &cobra.Command{
-		Use:   "restore SHARD DIRECTORY --config NODE_CONFIG",
-		Short: "Fill a stopped node's disk from a backup, verifying every entry",
+		Use:   "restore [SHARD DIRECTORY] --config NODE_CONFIG",
+		Short: "Fill a stopped node's disk from a backup or from the object store",
 		Long: `Verifies a backup from the registry's genesis and installs it in the data directory of a stopped node.
 'nl/*' is every shard of which the node has a replica, the registry included; the others are named.
 A shard of which the node has records is left alone. An interrupted restore continues when it is run again.
 
 A restored replica takes no append and serves no record. If its shard still runs elsewhere, it
 catches up by itself. Otherwise start a majority of the nodes and run 'chainlog recover' with the
-newest signed heads that you can find, which it must reach.`,
+newest signed heads that you can find, which it must reach.
+
+With --from-store, an empty node gets all its replicas from the object store, up to seconds before the loss.
+It reads only the newest records, and the running node reads the others. Run it on every node. If the nodes'
+keys are lost too, run it once with --topology, which writes the directories of new nodes as 'init' does.
+For a rehearsal, add access=read-only to the URL.`,
 		Example: `  chainlog restore 'nl/*' /backup/nl --config /etc/chainlog/node.json
-  chainlog recover 'nl/*' --head /backup/nl/heads --head /var/cache/chainlog/custody.heads`,
-		Args: cobra.ExactArgs(2),
+  chainlog recover 'nl/*' --head /backup/nl/heads --head /var/cache/chainlog/custody.heads
+  chainlog restore --from-store file:///mnt/store --config /etc/chainlog/node.json
+  chainlog restore --from-store file:///mnt/store --topology new.json --directory out --trust trust.json --root-key-file a.key --root-key-file b.key`,
+		Args: storeFlags.checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if storeFlags.storeURL != "" {
+				return app.runStoreRestore(command.Context(), &storeFlags)
+			}
 			return app.runRestore(command.Context(), arguments[0], arguments[1], uploadsMissing)
 		},
 	}
 	command.Flags().BoolVar(&uploadsMissing, "upload-missing", false, "if the backup is too large for the disk, upload the segments that the object store lacks; not for a rehearsal")
+	storeFlags.addFlags(command)
 	return command
 }
 

@@ -95,6 +95,7 @@ func TestSecondClusterOnlyReadsTheStore(t *testing.T) {
 	for _, process := range first.Nodes {
 		process.Stop()
 	}
+	removeTails(t, first)
 	second := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
 	second.MustRun("", "compact", shard) // The store has nothing to erase yet.
 	createPartialUpload(t, store, "nl.rtm-0123456789abcdef", 1)

@@ -13,11 +13,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// The object also has a stub whose tombstone is lost with the open segment.
-func TestRecoverKeepsTheEventsThatOnlyTheObjectStoreHolds(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
-	backup := t.TempDir()
+// restoreEmptyBackup returns a stopped cluster whose store has a segment and an erasure that followed its backup.
+func restoreEmptyBackup(t *testing.T) (cluster *harness.Cluster, backup string) {
+	cluster = harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
+	backup = t.TempDir()
 	cluster.MustRun("", "backup", "nl/*", backup)
 	cluster.MustRun(harness.FormatEvents("first", 1), "append", shard)
 	cluster.MustRun("", "checkpoint", shard)
@@ -29,6 +28,25 @@ func TestRecoverKeepsTheEventsThatOnlyTheObjectStoreHolds(t *testing.T) {
 		testutil.RequireNoError(t, process.Wipe())
 	}
 	cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0]))
+	return cluster, backup
+}
+
+func TestRecoverContinuesABackupWithTheTail(t *testing.T) {
+	t.Parallel()
+	cluster, backup := restoreEmptyBackup(t)
+	cluster.MustStart(cluster.Nodes...)
+	recoverCountry(t, cluster, backup)
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	cluster.MustRun("", "status", shard, "--wait")
+	cluster.MustRun("", "compact", shard) // It would fail without the tombstone.
+	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
+}
+
+// The object also has a stub whose tombstone is lost with the open segment.
+func TestRecoverKeepsTheEventsThatOnlyTheObjectStoreHolds(t *testing.T) {
+	t.Parallel()
+	cluster, backup := restoreEmptyBackup(t)
+	removeTails(t, cluster)
 	cluster.MustStart(cluster.Nodes...)
 
 	heads, step := filepath.Join(backup, "heads"), fmt.Sprintf("take positions 2 to %d from the object store", segmentRecordCount)

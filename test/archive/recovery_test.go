@@ -35,6 +35,11 @@ func TestStatusNamesTheErasureThatARecoveryHasLost(t *testing.T) {
 	}
 }
 
+// removeTails leaves the directory store of a stopped cluster without the records after its sealed segments.
+func removeTails(t *testing.T, cluster *harness.Cluster) {
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(strings.TrimPrefix(getStoreURL(cluster), "file://"), "tails")))
+}
+
 func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T, *harness.Cluster)) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir(), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
@@ -50,6 +55,7 @@ func checkRecoveryThatLosesAnErasure(t *testing.T, appendEvents func(*testing.T,
 	for _, process := range cluster.Nodes {
 		testutil.RequireNoError(t, errors.Join(process.Wipe(), process.SimulateReboot()))
 	}
+	removeTails(t, cluster)
 	testutil.RequireNoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(image)))
 	cluster.MustStart(cluster.Nodes...)
 	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })

@@ -191,12 +191,17 @@ func getHeadPath(directory string, name entry.ShardName) string {
 	return filepath.Join(directory, HeadsDirectory, strings.ReplaceAll(string(name), "/", ".")+headSuffix)
 }
 
-// recordCompletion writes the head at which a shard's run ended, and adds the shard to the manifest.
-func (b *Backup) recordCompletion(name entry.ShardName, head proof.Head) error {
-	if err := fileutil.CreateDirectory(filepath.Join(b.directory, HeadsDirectory)); err != nil {
+// SaveHead writes a shard's head into the HeadsDirectory of directory.
+func SaveHead(directory string, name entry.ShardName, head proof.Head) error {
+	if err := fileutil.CreateDirectory(filepath.Join(directory, HeadsDirectory)); err != nil {
 		return err
 	}
-	if err := fileutil.WriteFile(getHeadPath(b.directory, name), head.Encode(), 0o644); err != nil {
+	return fileutil.WriteFile(getHeadPath(directory, name), head.Encode(), 0o644)
+}
+
+// recordCompletion writes the head at which a shard's run ended, and adds the shard to the manifest.
+func (b *Backup) recordCompletion(name entry.ShardName, head proof.Head) error {
+	if err := SaveHead(b.directory, name, head); err != nil {
 		return err
 	}
 	current, err := readManifest(b.directory)

@@ -47,6 +47,8 @@ type ArchiveConfig struct {
 	SyncTombstones func() error
 	// PrepareObject is that of storage.ArchiveConfig.
 	PrepareObject func(ctx context.Context, lastPosition uint64, isRewrite bool) error
+	// EraseTail is WaitUntilErased for the records after the sealed segments.
+	EraseTail func(ctx context.Context, position uint64) error
 	// ReportError receives each failure, which may be local damage.
 	ReportError     func(error)
 	ListingInterval time.Duration
@@ -248,7 +250,7 @@ func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 	if unknown := a.GetStatus().FirstUnknown; unknown != nil {
 		return entry.Errorf(entry.CodeAlreadyExists, "object %s is not of this shard's history, and may hold erased content; move or delete it", unknown)
 	}
-	return nil
+	return a.config.EraseTail(ctx, position)
 }
 
 func (a *Archive) findObstacle() *api.Problem {
@@ -292,11 +294,16 @@ func (a *Archive) ListProblems() (problems []*api.Problem) {
 	}
 	// To any but the owner, an unknown object may be live data.
 	if names := a.GetStatus().UnknownNames; len(names) > 0 && ownershipErr == nil {
-		problems = append(problems, &api.Problem{
-			Code:    "object_unknown",
-			Message: fmt.Sprintf("%d objects are not of this shard's history, such as %q", len(names), names[:min(len(names), maxReportedItems)]),
-			Remedy:  "no erasure reaches them; if a recovery gave up their entries, move or delete them",
-		})
+		problems = append(problems, NewUnknownObjectsProblem(names))
 	}
 	return problems
+}
+
+// NewUnknownObjectsProblem describes the named objects, which are not of a shard's history.
+func NewUnknownObjectsProblem(names []string) *api.Problem {
+	return &api.Problem{
+		Code:    "object_unknown",
+		Message: fmt.Sprintf("%d objects are not of this shard's history, such as %q", len(names), names[:min(len(names), maxReportedItems)]),
+		Remedy:  "no erasure reaches them; if a recovery gave up their entries, move or delete them",
+	}
 }

@@ -12,9 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
-	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // openObjectStore returns nil if the configuration has none.
@@ -25,9 +23,12 @@ func (c Config) openObjectStore() (objectstore.Bucket, error) {
 	return objectstore.Open(c.ObjectStore)
 }
 
-// attachArchive gives a replica that is not started its archive. The registry is small and stays local.
+// attachArchive gives a replica that is not started its archive. The registry is small, so all its records are its tail.
 func (n *Node) attachArchive(hosted *hostedShard) {
-	if n.config.ObjectStore == "" || hosted.GetName().IsRegistry() {
+	if n.config.ObjectStore == "" {
+		return
+	}
+	if hosted.tail = n.newTailUploader(hosted); hosted.GetName().IsRegistry() {
 		return
 	}
 	hosted.archive = history.NewArchive(history.ArchiveConfig{
@@ -35,19 +36,8 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 		CheckOwnership: func(ctx context.Context, maxAge time.Duration) error {
 			return n.checkStoreOwnership(ctx, hosted, maxAge)
 		},
-		MayOffload: func() bool { return n.registry.GetVersion().GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
-		PrepareObject: func(ctx context.Context, lastPosition uint64, isRewrite bool) error {
-			if isRewrite {
-				return nil
-			}
-			_, note := hosted.GetHead()
-			head, err := proof.ParseHead(note)
-			if err != nil {
-				return err
-			}
-			location := archive.Location{Bucket: n.objects, Shard: hosted.GetName(), ShardID: hosted.GetStore().GetShardID()}
-			return location.StoreSegmentHead(ctx, hosted.GetStore(), head, lastPosition)
-		},
+		MayOffload:    func() bool { return n.registry.GetVersion().GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
+		PrepareObject: hosted.tail.PrepareObject, EraseTail: hosted.eraseTail,
 		SyncTombstones:  hosted.SyncTombstones,
 		ListMembers:     func() ([]history.RemotePeer, int, bool) { return n.listMembers(hosted) },
 		IsLeader:        func() bool { return hosted.Runner.GetStatus().Leader == n.config.Name },
@@ -57,9 +47,13 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 
 // startArchive runs the replica's archive, if it has one, until stopArchive.
 func (h *hostedShard) startArchive() {
+	if h.tail == nil {
+		return
+	}
+	var ctx context.Context
+	ctx, h.cancelArchive = context.WithCancel(context.Background())
+	h.archiveTask.Go(func() { h.tail.Run(ctx) })
 	if h.archive != nil {
-		var ctx context.Context
-		ctx, h.cancelArchive = context.WithCancel(context.Background())
 		h.archiveTask.Go(func() { h.archive.Run(ctx) })
 	}
 }
@@ -79,6 +73,9 @@ func (h *hostedShard) addArchiveStatus(status *api.ShardStatus) {
 		status.Problems = append(status.Problems, &api.Problem{
 			Code: "archive_failed", Message: "the replica has segments in an object store, but the node has no object_store", Remedy: "set object_store again, and restart the node",
 		})
+	}
+	if h.tail != nil {
+		status.Problems = append(status.Problems, h.listTailProblems()...)
 	}
 }
 
@@ -134,6 +131,11 @@ func (s *peerService) ListReferences(ctx context.Context, request *connect.Reque
 }
 
 func collectArchive(out sampler, hosted *hostedShard) {
+	if name := string(hosted.GetName()); hosted.tail != nil {
+		status := hosted.tail.GetStatus()
+		out.emitGauge("shard_archived_position", "Position up to which the object store alone restores the shard.", float64(status.Position), "shard", name)
+		out.emitGauge("shard_archive_age_seconds", "Age of the oldest signed record that this replica has not seen in the object store.", status.Age.Seconds(), "shard", name)
+	}
 	if name := string(hosted.GetName()); hosted.archive != nil {
 		out.emitGauge("shard_evicted_position", "Position up to which the records are only in the object store.", float64(hosted.GetStore().GetEvictedPosition()), "shard", name)
 		out.emitGauge("shard_local_history_bytes", "Size of the sealed segments on this node.", float64(hosted.GetStore().GetLocalHistoryBytes()), "shard", name)

@@ -19,6 +19,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 )
 
 // hostedShard is a replica on this node.
@@ -31,7 +32,8 @@ type hostedShard struct {
 	// snapshotCopyAt belongs to Node.runSnapshotCopying, which sets hasCopiedSnapshots after the first copy.
 	snapshotCopyAt     time.Time
 	hasCopiedSnapshots atomic.Bool
-	// archive is nil without an object store.
+	// tail and archive are nil without an object store. So is the archive of a registry.
+	tail            *archive.Uploader
 	archive         *history.Archive
 	cancelArchive   context.CancelFunc
 	archiveTask     sync.WaitGroup
@@ -77,10 +79,10 @@ func (n *Node) startShard(hosted *hostedShard) {
 	hosted.UpdateDiskEpoch() // renewEpoch misses a replica that is not in the set yet
 	if hosted.reads != nil {
 		hosted.Start(hosted.reads.AddBatch, hosted.reads.PublishHead)
-		hosted.startArchive()
-		return
+	} else {
+		hosted.Start(func(batch.Verified) {}, func(uint64, []byte) { n.hasRegistryHead.Notify() })
 	}
-	hosted.Start(func(batch.Verified) {}, func(uint64, []byte) { n.hasRegistryHead.Notify() })
+	hosted.startArchive()
 }
 
 func (n *Node) stopShard(hosted *hostedShard) error {

@@ -43,7 +43,11 @@ func (n *Node) getClaimant(hosted *hostedShard) (storage.Claimant, error) {
 		return storage.Claimant{}, entry.Errorf(entry.CodeNotReady, "the replica of %s has not joined its shard, and only reads the object store", hosted.GetName())
 	}
 	claimant := n.getRegistryClaimant()
-	claimant.Shard, claimant.ShardEpoch = hosted.GetName(), epochNumber
+	if !hosted.GetName().IsRegistry() {
+		claimant.Shard, claimant.ShardEpoch = hosted.GetName(), epochNumber
+	} else if copied := claimant.Registry.GetEpochNumber(); copied != epochNumber {
+		return claimant, entry.Errorf(entry.CodeNotReady, "the replica of %s has epoch %d, but the node's copy has epoch %d", hosted.GetName(), epochNumber, copied)
+	}
 	return claimant, nil
 }
 
@@ -57,6 +61,9 @@ func (n *Node) checkStoreOwnership(ctx context.Context, hosted *hostedShard, max
 	claimant, err := n.getClaimant(hosted)
 	if last := hosted.ownership.Load(); err != nil || last != nil && last.claimant == claimant && time.Since(last.checkedAt) < maxAge {
 		return err
+	}
+	if objectstore.IsReadOnly(n.config.ObjectStore) {
+		return objectstore.ErrReadOnly
 	}
 	check := &ownershipCheck{claimant, time.Now()}
 	if err = claimant.CheckOwnership(ctx, n.objects); err != nil {
@@ -88,6 +95,8 @@ func (s *adminService) TakeOverStore(ctx context.Context, request *connect.Reque
 	}
 	s.logger.Warn("an operator hands the object store over to this history", "shard", hosted.GetName(), "epoch", claimant.ShardEpoch)
 	switch err := claimant.TakeOwnership(ctx, s.objects); {
+	case errors.Is(err, objectstore.ErrReadOnly):
+		return nil, entry.Errorf(entry.CodeInvalidConfiguration, "node %s: %v", s.config.Name, err)
 	case errors.Is(err, objectstore.ErrNotOwner):
 		return nil, entry.Errorf(entry.CodeAlreadyExists, "another handover ran at the same time: %v", err)
 	case err != nil:

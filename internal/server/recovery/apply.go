@@ -60,7 +60,7 @@ func Apply(ctx context.Context, plan *Plan, store *storage.ShardStore, target Re
 		return target.ResumeStore(ctx, state, func(applyPoint []byte) error {
 			return log.ResumeAt(batch.Anchor{Position: local.Position, ChainHash: local.ChainHash}, applyPoint)
 		})
-	case len(plan.Extension.objects) == 0:
+	case plan.Extension.IsRegistryCopy:
 		return target.AppendRecords(ctx, state, func(yield func(batch.Verified, error) bool) {
 			for _, verified := range plan.Extension.batches {
 				if !yield(verified, nil) {
@@ -68,8 +68,19 @@ func Apply(ctx context.Context, plan *Plan, store *storage.ShardStore, target Re
 				}
 			}
 		})
+	case len(plan.Extension.objects) == 0:
+		return copyRecords(ctx, plan, state, target)
 	}
 	return addObjects(ctx, plan, state, store, target)
+}
+
+// copyRecords appends the records of plan.Extension, which end at state, from the object store.
+func copyRecords(ctx context.Context, plan *Plan, state *verifier.Verifier, target Replica) error {
+	start, err := cloneVerifier(plan.Local.state)
+	if err != nil {
+		return err
+	}
+	return target.AppendRecords(ctx, state, plan.Extension.readBatches(ctx, plan.Local.chain.log, start))
 }
 
 // addObjects leaves the records of plan.Extension in their objects, since they may not fit the disk. That evicts
@@ -82,16 +93,17 @@ func addObjects(ctx context.Context, plan *Plan, state *verifier.Verifier, store
 			return entry.Errorf(entry.CodeUnsafeChange, "%v; a later object has a stub whose tombstone at position %d is lost, so the node cannot copy it; "+
 				"put the missing object back, or move the objects from position %d on away", providingErr, plan.Extension.citedPositions[index], objects[index].First)
 		}
-		start, err := cloneVerifier(plan.Local.state)
-		if err == nil {
-			err = target.AppendRecords(ctx, state, newObjectReader(log, state.GetShardID(), objects).Advance(ctx, start, plan.Position))
-		}
-		if err != nil {
+		if err := copyRecords(ctx, plan, state, target); err != nil {
 			return errors.Join(err, providingErr)
 		}
 		return nil
 	} else if providingErr != nil {
 		return providingErr
+	}
+	// The next plan adds the tail.
+	state, err := cloneVerifier(plan.Extension.getObjectsEnd().state)
+	if err != nil {
+		return err
 	}
 	if err := target.ResumeStore(ctx, state, func(applyPoint []byte) error { return log.AdoptObjects(slices.Concat(earlier, objects), applyPoint) }); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -288,7 +290,14 @@ func clipRepairs(repairs []Repair, last batch.Anchor) (clipped []Repair) {
 
 func (c *collector) addExtensions(ctx context.Context, prefix *Prefix) {
 	if c.RegistryCopy == nil {
-		prefix.Extensions, prefix.StoreErr = c.findObjectExtensions(ctx, prefix)
+		var unusable []archive.UnusableObject
+		prefix.Extensions, unusable = c.findStoreExtensions(ctx, prefix)
+		// An unusable chunk is harmless only if no history lacks its positions.
+		end := prefix.Position
+		if len(prefix.Extensions) > 0 {
+			end = slices.MinFunc(prefix.Extensions, func(a, b Extension) int { return cmp.Compare(a.Position, b.Position) }).Position
+		}
+		prefix.StoreErr = joinErrorsAfter(unusable, end)
 	} else if size := c.RegistryCopy.Head.Size; size > prefix.Position {
 		if extension, err := c.extendByRegistryCopy(ctx, prefix.History); err != nil {
 			prefix.RegistryErr = fmt.Errorf("continue the replica of %s from the node's copy of size %d: %w", c.Request.Shard, size, err)
@@ -311,12 +320,17 @@ func (c *collector) extendByRegistryCopy(ctx context.Context, base History) (Ext
 	}
 	roots, frontier := maps.Clone(base.Roots), start.GetFrontier()
 	for _, verified := range batches {
-		for _, record := range verified.GetRecords() {
-			frontier.Append(record.ChainHash)
-			if _, isNeeded := slices.BinarySearch(c.sizes, record.Position); isNeeded {
-				roots[record.Position] = frontier.ComputeRoot()
-			}
-		}
+		c.addRoots(roots, &frontier, verified)
 	}
 	return Extension{History: newHistory(state, roots), Source: "the node's copy of the registry", IsRegistryCopy: true, batches: batches}, nil
+}
+
+// addRoots extends frontier by verified, and adds its roots at c.sizes to roots.
+func (c *collector) addRoots(roots map[uint64]entry.Hash, frontier *proof.Frontier, verified batch.Verified) {
+	for _, record := range verified.GetRecords() {
+		frontier.Append(record.ChainHash)
+		if _, isNeeded := slices.BinarySearch(c.sizes, record.Position); isNeeded {
+			roots[record.Position] = frontier.ComputeRoot()
+		}
+	}
 }

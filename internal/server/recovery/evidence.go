@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -127,7 +128,9 @@ type Extension struct {
 	// citedPositions has, for each of objects, the last tombstone that a stub among its added records cites.
 	citedPositions []uint64
 	batches        []batch.Verified
-	// previous is the extension without the last of objects. Unless that is the Prefix, it has only Position, ChainHash and previous.
+	// tail, unless nil, follows objects.
+	tail *archive.Tail
+	// previous is the extension without tail, or else without the last of objects. Between two objects, it has only Position, ChainHash and previous.
 	previous *Extension
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -41,25 +42,74 @@ func listObjects(ctx context.Context, log *storage.StoredLog) (objectListing, er
 	return listing, err
 }
 
-// findObjectExtensions follows every sequence of objects that continues prefix by its hashes.
-// storeErr describes the objects that may continue one further. It sets prefix.excludedObjects.
-func (c *collector) findObjectExtensions(ctx context.Context, prefix *Prefix) (extensions []Extension, storeErr error) {
+// findStoreExtensions follows every sequence of objects and chunks that continues prefix by its hashes, as far as a signed head covers it.
+// unusable describes the objects that may continue one further. It sets prefix.excludedObjects.
+func (c *collector) findStoreExtensions(ctx context.Context, prefix *Prefix) (extensions []Extension, unusable []archive.UnusableObject) {
+	if !c.Store.HasObjectStore() {
+		return nil, nil
+	}
+	var tails []*tailCandidate
+	var ends []Extension
 	objects, err := c.getObjects()
-	if err != nil || len(objects) == 0 {
-		return nil, err
+	if err == nil {
+		tails, unusable, err = c.findTails(ctx, prefix.Position)
 	}
-	log := prefix.chain.log
-	lastPosition := log.GetSegmentRange(slices.Max(slices.Collect(maps.Keys(objects)))).To
+	if err == nil {
+		ends, err = c.followObjects(ctx, prefix, objects, tails)
+	}
+	objectsEnd := prefix.Position
+	for _, end := range ends {
+		objectsEnd = max(objectsEnd, end.Position)
+	}
+	extensions, unusableTails := c.findTailExtensions(ctx, prefix, tails, objectsEnd)
+	for _, end := range ends {
+		if slices.ContainsFunc(extensions, func(other Extension) bool { return other.previous.ChainHash == end.ChainHash }) {
+			continue
+		}
+		signed, uncoveredErr := c.cutToSignedHead(ctx, prefix.chain, end)
+		isKnown := slices.ContainsFunc(extensions, func(other Extension) bool { return other.ChainHash == signed.ChainHash })
+		if err = errors.Join(err, uncoveredErr); len(signed.objects) > 0 && !isKnown {
+			extensions = append(extensions, signed)
+		}
+	}
+	if err != nil {
+		unusable = append(unusable, archive.UnusableObject{LastPosition: proof.MaxSize, Err: err})
+	}
+	return removeContinuedExtensions(extensions), append(unusable, unusableTails...)
+}
+
+// joinErrorsAfter describes those of objects that may hold records after position.
+func joinErrorsAfter(objects []archive.UnusableObject, position uint64) error {
+	const maxDescribedCount = 5
+	var failures []error
+	for _, object := range objects {
+		if object.LastPosition > position && len(failures) < maxDescribedCount {
+			failures = append(failures, object.Err)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// followObjects returns the longest sequences of objects that continue prefix, and completes tails.
+func (c *collector) followObjects(ctx context.Context, prefix *Prefix, objects objectListing, tails []*tailCandidate) (ends []Extension, storeErr error) {
+	log, lastPosition := prefix.chain.log, uint64(0)
 	if c.Begun != nil {
-		lastPosition = c.Begun.Position
+		lastPosition = log.GetSegmentRange(c.Begun.Position+1).From - 1
+	} else if len(objects) > 0 {
+		lastPosition = log.GetSegmentRange(slices.Max(slices.Collect(maps.Keys(objects)))).To
 	}
-	if lastPosition > prefix.Position && c.Store.GetFirstPosition() > entry.GenesisPosition {
+	if len(objects) > 0 && lastPosition > prefix.Position && c.Store.GetFirstPosition() > entry.GenesisPosition {
 		return nil, fmt.Errorf("it has objects up to position %d, which a replica cannot add during its backfill", lastPosition)
 	}
 	for pending := []Extension{{History: prefix.History, Source: objectStoreName}}; len(pending) > 0; {
 		current, pendingCount := pending[0], len(pending)-1
+		for _, tail := range tails {
+			if tail.HasChainHash(current.Position, current.ChainHash) && tail.End.Position > current.Position {
+				tail.base = &current
+			}
+		}
 		next := log.GetSegmentRange(current.Position + 1)
-		if pending = pending[1:]; len(objects[next.From]) == 0 && lastPosition > next.To {
+		if pending = pending[1:]; len(objects) > 0 && len(objects[next.From]) == 0 && lastPosition > next.To {
 			storeErr = errors.Join(storeErr, fmt.Errorf("it has objects up to position %d, but none of positions %d to %d", lastPosition, next.From, next.To))
 		}
 		for _, generations := range objects[next.From] {
@@ -70,7 +120,7 @@ func (c *collector) findObjectExtensions(ctx context.Context, prefix *Prefix) (e
 			if c.Store.IsObjectExcluded(candidate) {
 				continue
 			}
-			if extended, err := c.extendByAnyObject(ctx, prefix.chain, current, generations); err == nil {
+			if extended, err := c.extendByAnyObject(ctx, prefix.chain, current, generations, tails); err == nil {
 				pending = append(pending, extended)
 			} else if errors.Is(err, errContradictsRecord) {
 				prefix.excludedObjects = append(prefix.excludedObjects, candidate)
@@ -79,14 +129,10 @@ func (c *collector) findObjectExtensions(ctx context.Context, prefix *Prefix) (e
 			}
 		}
 		if len(pending) == pendingCount && (c.Begun == nil || c.Begun.ChainHash == current.ChainHash) {
-			signed, err := c.cutToSignedHead(ctx, prefix.chain, current)
-			isKnown := slices.ContainsFunc(extensions, func(other Extension) bool { return other.ChainHash == signed.ChainHash })
-			if storeErr = errors.Join(storeErr, err); len(signed.objects) > 0 && !isKnown {
-				extensions = append(extensions, signed)
-			}
+			ends = append(ends, current)
 		}
 	}
-	return removeContinuedExtensions(extensions), storeErr
+	return ends, storeErr
 }
 
 // removeContinuedExtensions returns those of extensions that no other continues.
@@ -131,14 +177,14 @@ func (c *collector) cutToSignedHead(ctx context.Context, local *chain, extension
 	}
 	var err error
 	for i := 0; i < len(objects) && err == nil; i++ {
-		signed, err = c.extendByObject(ctx, local, signed, objects[i])
+		signed, err = c.extendByObject(ctx, local, signed, objects[i], nil)
 	}
 	return signed, errors.Join(uncoveredErr, err)
 }
 
-func (c *collector) extendByAnyObject(ctx context.Context, local *chain, base Extension, generations []storage.Object) (extended Extension, err error) {
+func (c *collector) extendByAnyObject(ctx context.Context, local *chain, base Extension, generations []storage.Object, tails []*tailCandidate) (extended Extension, err error) {
 	for _, object := range generations {
-		if extended, err = c.extendByObject(ctx, local, base, object); err == nil || errors.Is(err, errAnotherHistory) {
+		if extended, err = c.extendByObject(ctx, local, base, object, tails); err == nil || errors.Is(err, errAnotherHistory) {
 			break
 		}
 	}
@@ -146,16 +192,13 @@ func (c *collector) extendByAnyObject(ctx context.Context, local *chain, base Ex
 }
 
 // extendByObject verifies the records of object that follow base. They must agree with those that local and the salvaged log have after it.
-func (c *collector) extendByObject(ctx context.Context, local *chain, base Extension, object storage.Object) (Extension, error) {
+func (c *collector) extendByObject(ctx context.Context, local *chain, base Extension, object storage.Object, tails []*tailCandidate) (Extension, error) {
 	state, err := cloneVerifier(base.state)
 	if err != nil {
 		return base, err
 	}
 	roots, lastPosition := maps.Clone(base.Roots), local.log.GetSegmentRange(object.First).To
-	contradictsRecord := func(stored *chain, record *sealed.Record) bool {
-		return stored != nil && record.Position == min(stored.last.Position, lastPosition) &&
-			stored.compareAt(ctx, batch.Anchor{Position: record.Position, ChainHash: record.ChainHash}) == LinkDifferent
-	}
+	var containedTails []*tailCandidate
 	var citedPosition uint64
 	err = local.log.ScanObject(ctx, &object, func(previousChainHash entry.Hash, scanned []sealed.Record) error {
 		var records []entry.Record
@@ -165,8 +208,14 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 			} else {
 				records, citedPosition = append(records, record.Record), max(citedPosition, storage.FindCitedPosition(record.Data))
 			}
-			if contradictsRecord(local, &record) || contradictsRecord(c.salvagedChain, &record) {
+			anchor := batch.Anchor{Position: record.Position, ChainHash: record.ChainHash}
+			if c.contradictsStoredRecord(ctx, local, anchor, lastPosition) {
 				return errContradictsRecord
+			}
+			for _, tail := range tails {
+				if tail.End.ChainHash == record.ChainHash {
+					containedTails = append(containedTails, tail)
+				}
 			}
 		}
 		if len(records) > 0 && previousChainHash != state.GetChainHash() {
@@ -184,6 +233,9 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 	})
 	if err != nil {
 		return base, err
+	}
+	for _, tail := range containedTails {
+		tail.isInObject = true
 	}
 	previous := &base
 	if base.previous != nil {
@@ -204,10 +256,33 @@ func readObjectPage(ctx context.Context, log *storage.StoredLog, object storage.
 	return page, err
 }
 
-// newObjectReader returns a Reader of consecutive objects that have been verified, and whose hashes thus vouch for their pages.
-func newObjectReader(log *storage.StoredLog, shardID entry.Hash, objects []storage.Object) batch.Reader {
-	lastPosition := log.GetSegmentRange(objects[len(objects)-1].First).To
+// contradictsStoredRecord reports whether local or the salvaged log has another chain hash than record, which is one of those up to lastPosition.
+func (c *collector) contradictsStoredRecord(ctx context.Context, local *chain, record batch.Anchor, lastPosition uint64) bool {
+	contradicts := func(stored *chain) bool {
+		return stored != nil && record.Position == min(stored.last.Position, lastPosition) && stored.compareAt(ctx, record) == LinkDifferent
+	}
+	return contradicts(local) || contradicts(c.salvagedChain)
+}
+
+// getObjectsEnd returns the extension without its tail.
+func (e *Extension) getObjectsEnd() History {
+	if e.tail != nil {
+		return e.previous.History
+	}
+	return e.History
+}
+
+// readBatches advances state through the extension's objects and tail, whose verified hashes vouch for their pages.
+func (e *Extension) readBatches(ctx context.Context, log *storage.StoredLog, state *verifier.Verifier) iter.Seq2[batch.Verified, error] {
+	objects, shardID, firstPosition, objectsEnd := e.objects, state.GetShardID(), state.GetPosition()+1, e.getObjectsEnd().Position
+	lastPosition := objectsEnd
+	if e.tail != nil {
+		lastPosition = e.tail.End.Position
+	}
 	var read batch.PageSource = func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
+		if from > objectsEnd {
+			return e.tail.ReadPage(ctx, from, to, accept)
+		}
 		index := sort.Search(len(objects), func(i int) bool { return objects[i].First > from }) - 1
 		page, err := readObjectPage(ctx, log, objects[index], from, to)
 		if err != nil {
@@ -217,19 +292,22 @@ func newObjectReader(log *storage.StoredLog, shardID entry.Hash, objects []stora
 	}
 	tombstones := &batch.Tombstones{Fetch: func(ctx context.Context, positions []uint64) ([]*entry.Tombstone, error) {
 		found := make([]*entry.Tombstone, len(positions))
+		var records []entry.Record
 		for i, position := range positions {
-			if position < objects[0].First || position > lastPosition {
+			if position < firstPosition || position > lastPosition {
 				continue
 			}
-			records, err := read.FetchRecords(ctx, position, position)
-			if err != nil {
-				return nil, err
+			if len(records) == 0 || position > records[len(records)-1].Position {
+				var err error
+				if records, err = read.FetchRecords(ctx, position, min(positions[len(positions)-1], lastPosition)); err != nil {
+					return nil, err
+				}
 			}
-			found[i] = verifier.PrepareRecords(shardID, records)[0].Entry.Tombstone
+			found[i] = verifier.PrepareRecords(shardID, records[position-records[0].Position:][:1])[0].Entry.Tombstone
 		}
 		return found, nil
 	}}
-	return batch.Reader{ShardID: shardID, Source: read, Checks: batch.Checks{CheckStubs: tombstones.CheckStubs}}
+	return batch.Reader{ShardID: shardID, Source: read, Checks: batch.Checks{CheckStubs: tombstones.CheckStubs}}.Advance(ctx, state, lastPosition)
 }
 
 func cloneVerifier(state *verifier.Verifier) (*verifier.Verifier, error) {

@@ -155,6 +155,23 @@ func (c *Copy) ExtendFrom(ctx context.Context, source batch.Copy, note []byte) e
 	return c.extend(ctx, note, readFrom(source))
 }
 
+// ExtendFromHistory is ExtendFrom for records in memory.
+func (c *Copy) ExtendFromHistory(ctx context.Context, history *batch.RegistryHistory) error {
+	return c.extend(ctx, history.Head.Encode(), func(proof.Head) batch.PageSource {
+		return func(_ context.Context, from, to uint64, accept func(batch.Page) error) error {
+			page := batch.Page{FirstPosition: from}
+			for _, verified := range history.Batches {
+				for _, record := range verified.GetRecords() {
+					if record.Position >= from && record.Position <= to {
+						page.Records, page.LastChainHash = entry.AppendRecord(page.Records, record.Record), record.ChainHash
+					}
+				}
+			}
+			return accept(page)
+		}
+	})
+}
+
 // sourceOpener returns the source of the records that lead to head.
 type sourceOpener func(head proof.Head) batch.PageSource
 

@@ -294,6 +294,9 @@ func (s *Runner) GetGroup() uint64 { return s.group }
 // GetApplied returns the last position that the replica has applied and stored.
 func (s *Runner) GetApplied() Receipt { return *s.applied.Load() }
 
+// LeadsShard reports whether the replica considers itself the leader.
+func (s *Runner) LeadsShard() bool { return s.status.Load().Leader == s.env.Self }
+
 // GetStore returns the replica's records.
 func (s *Runner) GetStore() *storage.ShardStore { return s.store }
 

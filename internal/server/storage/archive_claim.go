@@ -13,6 +13,12 @@ func (s *ShardStore) HasObjectStore() bool { return s.store.options.Objects != n
 // GetObjectStore returns Options.Objects.
 func (s *ShardStore) GetObjectStore() objectstore.Bucket { return s.store.options.Objects }
 
+// GetSegmentLength returns the number of records in a sealed segment.
+func (s *ShardStore) GetSegmentLength() uint64 {
+	log, _ := s.getLogs()
+	return 1 << log.segmentHeight
+}
+
 // HasObjects reports whether the replica knows of a segment in an object store.
 func (s *ShardStore) HasObjects() bool {
 	log, _ := s.getLogs()

@@ -1,17 +1,23 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
+// TailsDirectory holds the objects in which package archive keeps the records after the sealed segments.
+const TailsDirectory = "tails"
+
 // ListArchivedShards maps the name of each shard that has objects or unfinished uploads in Options.Objects to the prefix of some of them.
 func (s *Store) ListArchivedShards(ctx context.Context) (map[entry.ShardName]string, error) {
 	names, err := s.listObjectsAndUploads(ctx, shardsDirectory+"/")
-	if err != nil {
+	tailNames, tailErr := s.listObjectsAndUploads(ctx, TailsDirectory+"/")
+	if names, err = append(tailNames, names...), cmp.Or(err, tailErr); err != nil {
 		return nil, fmt.Errorf("%w: list %s: %w", ErrObjectStore, shardsDirectory, err)
 	}
 	prefixes := map[entry.ShardName]string{}
@@ -31,6 +37,9 @@ func (s *Store) HasObjectsWithPrefix(ctx context.Context, prefix string) (bool, 
 
 // HasObjectsWithItsName is Store.HasObjectsWithPrefix for this shard, and for any lost one with its name.
 func (s *ShardStore) HasObjectsWithItsName(ctx context.Context) (bool, error) {
+	if hasTail, err := s.store.HasObjectsWithPrefix(ctx, path.Join(TailsDirectory, path.Base(s.directory))+"-"); hasTail || err != nil {
+		return hasTail, err
+	}
 	return s.store.HasObjectsWithPrefix(ctx, s.directory+"-")
 }
 
@@ -56,6 +65,6 @@ func parseObjectPrefix(objectName string) (_ entry.ShardName, prefix string) {
 	if match == nil {
 		return "", ""
 	}
-	directory := strings.TrimSuffix(strings.TrimPrefix(match[1], shardsDirectory+"/"), "-")
+	directory := strings.TrimSuffix(path.Base(match[1]), "-")
 	return entry.ShardName(strings.ReplaceAll(directory, ".", "/")), match[0]
 }

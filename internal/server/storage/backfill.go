@@ -26,6 +26,16 @@ var allPositions = Range{1, math.MaxUint64}
 // it is complete at once. Otherwise it serves only later positions until Backfill
 // has finished, which reuses the records that the shard had. It fails during a backfill that follows appends.
 func (s *ShardStore) StartAt(start Start, applyPoint []byte) error {
+	return s.startAt(start, 0, applyPoint)
+}
+
+// StartAfterObjects is StartAt, without an apply point, for the end of a segment up to which the object store has all.
+// Backfill then needs no peer.
+func (s *ShardStore) StartAfterObjects(start Start) error {
+	return s.startAt(start, start.Position, nil)
+}
+
+func (s *ShardStore) startAt(start Start, evictedPosition uint64, applyPoint []byte) error {
 	if start.Frontier.GetSize() != start.Position {
 		return fmt.Errorf("start at position %d with a frontier of size %d", start.Position, start.Frontier.GetSize())
 	}
@@ -40,6 +50,7 @@ func (s *ShardStore) StartAt(start Start, applyPoint []byte) error {
 	previous := s.state.Load()
 	state := *previous
 	state.Log, state.Prefix, state.ApplyPoint = newLogState(s.store.options.SegmentHeight, start), nil, append([]byte(nil), applyPoint...)
+	state.Log.EvictedPosition = evictedPosition
 	kept := s.log
 	if s.prefix != nil && (kept.base > 0 || s.prefix.getPosition() > kept.getPosition()) {
 		kept = s.prefix

@@ -53,6 +53,16 @@ func (h *chainHasher) hashRecord(previous entry.Hash, record *entry.Record) (ent
 	return entry.ComputeChainHash(previous, record.Position, record.Timestamp, h.decoded.ComputeDigest(h.shardID), h.decoded.Signatures), &h.decoded
 }
 
+// ComputeChainHashes returns previous, followed by the chain hash of each of the consecutive records. It verifies no signature.
+func ComputeChainHashes(shardID, previous entry.Hash, records []entry.Record) []entry.Hash {
+	hasher, chainHashes := chainHasher{shardID: shardID}, make([]entry.Hash, len(records)+1)
+	chainHashes[0] = previous
+	for i := range records {
+		chainHashes[i+1], _ = hasher.hashRecord(chainHashes[i], &records[i])
+	}
+	return chainHashes
+}
+
 // scrubber checks the files of one log without changing them.
 type scrubber struct {
 	*logFiles

@@ -5,7 +5,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
@@ -43,4 +46,9 @@ func (l Location) readObject(ctx context.Context, object objectstore.Object, max
 
 func newInvalidError(objectName string, cause error) error {
 	return fmt.Errorf("%s: %w: %w", objectName, sealed.ErrInvalid, cause)
+}
+
+// isDamage distinguishes a missing or wrong object from a store that does not answer.
+func isDamage(err error) bool {
+	return errors.Is(err, sealed.ErrInvalid) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF)
 }

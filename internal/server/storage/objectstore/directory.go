@@ -59,13 +59,13 @@ func (d directory) getPath(name string) string {
 
 func (d directory) Put(ctx context.Context, name string, write func(io.Writer) error) error {
 	return runPipe(write, func(content io.Reader) error {
-		_, err := runInterruptibly(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), content, os.Rename) })
+		_, err := runInterruptibly(ctx, func() (any, error) { return nil, d.writeObjectFile(name, content, os.Rename) })
 		return err
 	})
 }
 
 func (d directory) PutMarker(ctx context.Context, name string, content []byte) error {
-	_, err := runRequest(ctx, func() (any, error) { return nil, writeObjectFile(d.getPath(name), bytes.NewReader(content), os.Rename) })
+	_, err := runRequest(ctx, func() (any, error) { return nil, d.writeObjectFile(name, bytes.NewReader(content), os.Rename) })
 	return err
 }
 
@@ -91,7 +91,12 @@ func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
 	return err
 }
 
-func writeObjectFile(path string, content io.Reader, moveFile func(source, target string) error) error {
+func (d directory) writeObjectFile(name string, content io.Reader, moveFile func(source, target string) error) error {
+	// Only Claim creates the store. It may have been unmounted since the caller's CheckCountry.
+	if _, err := os.Stat(string(d)); err != nil && !strings.HasPrefix(name, countryPrefix) {
+		return err
+	}
+	path := d.getPath(name)
 	if err := fileutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}

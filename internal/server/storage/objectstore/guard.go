@@ -10,6 +10,11 @@ func GuardWrites(bucket Bucket, check func(ctx context.Context, name string) err
 	return guardedBucket{bucket, check}
 }
 
+// RefuseWrites returns a Bucket whose changes fail with ErrReadOnly.
+func RefuseWrites(bucket Bucket) Bucket {
+	return GuardWrites(bucket, func(context.Context, string) error { return ErrReadOnly })
+}
+
 type guardedBucket struct {
 	Bucket
 	check func(ctx context.Context, name string) error

@@ -58,12 +58,32 @@ func Open(address string) (Bucket, error) {
 	switch {
 	case err != nil || parsed.User != nil:
 		return nil, errors.New("expected a URL without credentials, such as s3://bucket/prefix?region=eu-west-1")
+	case IsReadOnly(address):
+		query := parsed.Query()
+		query.Del(accessParameter)
+		parsed.RawQuery = query.Encode()
+		bucket, err := Open(parsed.String())
+		if err != nil {
+			return nil, err
+		}
+		return RefuseWrites(bucket), nil
 	case parsed.Scheme == "s3":
 		return openS3(parsed)
 	case parsed.Scheme == "file" && parsed.Host == "" && parsed.RawQuery == "" && filepath.IsAbs(parsed.Path):
 		return directory(filepath.Clean(parsed.Path)), nil
 	}
 	return nil, fmt.Errorf("%q is neither file:///ABSOLUTE/PATH nor s3://BUCKET/PREFIX", address)
+}
+
+// ErrReadOnly is the result of each change of a Bucket whose URL satisfies IsReadOnly.
+var ErrReadOnly = fmt.Errorf("%w: its URL has access=read-only", ErrNotOwner)
+
+const accessParameter = "access"
+
+// IsReadOnly reports whether the Bucket at address refuses every change.
+func IsReadOnly(address string) bool {
+	parsed, err := url.Parse(address)
+	return err == nil && parsed.Query().Get(accessParameter) == "read-only"
 }
 
 // DeriveCountryURL returns a store for country under address, or "" for an empty one. Open reports an invalid address.

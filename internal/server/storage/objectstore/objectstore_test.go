@@ -36,7 +36,7 @@ func createS3Bucket(t *testing.T) *s3Bucket {
 }
 
 func runOnEachBucket(t *testing.T, test func(*testing.T, Bucket)) {
-	t.Run("file", func(t *testing.T) { test(t, testutil.Must(Open("file://"+t.TempDir()+"/new"))) })
+	t.Run("file", func(t *testing.T) { test(t, testutil.Must(Open("file://"+t.TempDir()))) })
 	t.Run("s3", func(t *testing.T) { test(t, createS3Bucket(t)) })
 }
 

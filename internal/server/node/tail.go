@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
+	"github.com/ridgeway-exchange/chainlog/internal/server/history"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// maxArchiveAge is the archive.Status.Age above which a replica reports a problem.
+const maxArchiveAge = 10 * time.Second
+
+func (n *Node) newTailUploader(hosted *hostedShard) *archive.Uploader {
+	return archive.NewUploader(archive.Config{
+		Location: archive.Location{Bucket: n.objects, Shard: hosted.GetName(), ShardID: hosted.GetStore().GetShardID()},
+		Store:    hosted.GetStore(), GetHead: hosted.GetHead, ConfirmPosition: hosted.ConfirmPosition,
+		CheckOwnership:  func(ctx context.Context) error { return n.checkStoreOwnership(ctx, hosted, 0) },
+		VerifyHead:      func(head proof.Head) error { return n.registry.GetVersion().VerifyHead(hosted.GetName(), head) },
+		IsLeader:        hosted.LeadsShard,
+		ErasureInterval: n.env.ErasureDeadline / compaction.CyclesPerDeadline, Logger: n.logger.With("shard", hosted.GetName()),
+	})
+}
+
+// listTailProblems leaves a store with another owner to history.Archive.
+func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
+	status := h.tail.GetStatus()
+	if errors.Is(status.Err, objectstore.ErrNotOwner) {
+		return nil
+	}
+	if status.Age > maxArchiveAge {
+		message := fmt.Sprintf("the object store has lacked the records after position %d for %s, so the loss of all disks would lose them", status.Position, status.Age.Round(time.Second))
+		if status.Err != nil {
+			message += ": " + status.Err.Error()
+		}
+		problems = append(problems, &api.Problem{Code: "archive_behind", Message: message, Remedy: "check that the object store responds, and that the shard has a leader; the replicas retry by themselves"})
+	}
+	if len(status.UnknownNames) > 0 {
+		problems = append(problems, history.NewUnknownObjectsProblem(status.UnknownNames))
+	}
+	return problems
+}
+
+// eraseTail returns once no tail object holds content that a tombstone up to position erases.
+func (h *hostedShard) eraseTail(ctx context.Context, position uint64) error {
+	if err := h.tail.EraseThrough(ctx, position); err != nil {
+		return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %v", err)
+	}
+	if names := h.tail.GetStatus().UnknownNames; len(names) > 0 {
+		return entry.Errorf(entry.CodeAlreadyExists, "%d objects, such as %s, are not of this shard's history, and may hold erased content; move or delete them", len(names), names[0])
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package archive
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// waitUntilArchived returns once the leader of each of shards has stored every signed record.
+func waitUntilArchived(t *testing.T, cluster *harness.Cluster, shards ...entry.ShardName) {
+	t.Helper()
+	for _, name := range shards {
+		harness.WaitUntil(t, fmt.Sprintf("the store has all of %s", name), func() bool {
+			metrics := harness.ScrapeMetrics(t, cluster.MustFindLeader(name).MonitoringAddress)
+			return strings.Contains(metrics, fmt.Sprintf("shard_archive_age_seconds{shard=%q} 0\n", name))
+		})
+	}
+}
+
+func getStoreURL(cluster *harness.Cluster) string {
+	return testutil.Must(node.LoadConfig(getConfigPath(cluster.Nodes[0]))).ObjectStore
+}
+
+func recoverCountry(t *testing.T, cluster *harness.Cluster, directory string) {
+	t.Helper()
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads")).ExitCode == 0
+	})
+}
+
+func TestRestoreFromS3AppendsBeforeItReadsTheHistory(t *testing.T) {
+	var refusesSegments atomic.Bool
+	store := startInterceptedS3Proxy(t, func(response http.ResponseWriter, request *http.Request) bool {
+		isRefused := refusesSegments.Load() && strings.Contains(request.URL.Path, "/shards/")
+		if isRefused {
+			response.WriteHeader(http.StatusForbidden)
+		}
+		return isRefused
+	})
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
+	appendSegment(t, cluster)
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	cluster.MustRun(oldEvents, "append", "nl/ams")
+	for _, name := range []string{shard, "nl/ams"} {
+		cluster.MustRun("", "erase", name, "--key", "erased")
+		cluster.MustRun("", "compact", name)
+	}
+	cluster.MustRun(`{"key":"last","type":"scanned","payload":"MARKER-last"}`, "append", shard)
+	waitUntilArchived(t, cluster, shard, "nl/ams", "nl/_registry")
+
+	restore := func(process *devcluster.Process) harness.Result {
+		return harness.Run(t, "", "restore", "--from-store", getStoreURL(cluster), "--config", getConfigPath(process))
+	}
+	if result := restore(cluster.Nodes[0]); !strings.Contains(result.Stderr, "may hold records that the object store lacks") {
+		t.Fatalf("expected a refusal for a node with data: %s", result)
+	}
+	for _, process := range cluster.Nodes {
+		testutil.RequireNoError(t, process.Wipe())
+	}
+	for _, process := range cluster.Nodes {
+		restore(process).RequireExitCode(t, 0)
+	}
+	refusesSegments.Store(true)
+	cluster.MustStart(cluster.Nodes...)
+	recoverCountry(t, cluster, cluster.Nodes[0].DataDirectory)
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	cluster.MustRun(`{"key":"new","type":"scanned"}`, "append", shard)
+	waitUntilArchived(t, cluster, shard, "nl/_registry")
+
+	refusesSegments.Store(false)
+	cluster.MustRun("", "status", "--wait")
+	requireOutput(t, cluster.MustRun("", "history", shard, "last"), "MARKER-last")
+	for _, name := range []string{shard, "nl/ams"} {
+		requireOutput(t, cluster.MustRun("", "history", name, "kept"), "MARKER-kept")
+		if result := cluster.MustRun("", "history", name, "erased"); strings.Contains(result.Stdout, "MARKER") {
+			t.Fatalf("the erased event is served: %s", result)
+		}
+		cluster.MustRun("", "compact", name)
+	}
+}
+
+// restoreOntoNewNodes returns a running and recovered country with new node keys.
+func restoreOntoNewNodes(t *testing.T, former *harness.Cluster, storeURL, namePrefix string) *harness.Cluster {
+	t.Helper()
+	directory, topology := t.TempDir(), provision.Topology{Country: "nl"}
+	var seeds []string
+	for i := range former.Nodes {
+		seeds = append(seeds, testutil.Must(former.Ports.AllocateAddress()))
+		topology.Nodes = append(topology.Nodes, provision.NodeSpec{Name: fmt.Sprint(namePrefix, i), Address: seeds[i], FailureDomain: fmt.Sprint("site-", i)})
+	}
+	topologyPath, configPath := filepath.Join(directory, "topology.json"), filepath.Join(directory, "config.json")
+	testutil.RequireNoError(t, fileutil.WriteJSON(topologyPath, topology, 0o600))
+	arguments := []string{"restore", "--from-store", storeURL, "--topology", topologyPath, "--directory", directory, "--trust", former.TrustPath, "--root-key-file", former.RootKeyPaths[0]}
+	if result := harness.Run(t, "", arguments...); !strings.Contains(result.Stderr, "the registry refuses the new nodes") {
+		t.Fatalf("expected a refusal of one root key: %s", result)
+	}
+	harness.Run(t, "", append(arguments, "--root-key-file", former.RootKeyPaths[1])...).RequireExitCode(t, 0)
+	for _, spec := range topology.Nodes {
+		nodeConfigPath := filepath.Join(provision.GetNodeDirectory(directory, "nl", spec.Name), provision.NodeConfigFileName)
+		config := testutil.Must(node.LoadConfig(nodeConfigPath))
+		config.MarkerDirectory = t.TempDir()
+		testutil.RequireNoError(t, fileutil.WriteJSON(nodeConfigPath, config, 0o600))
+		log := testutil.Must(os.Create(filepath.Join(directory, spec.Name+".log")))
+		command := exec.CommandContext(t.Context(), harness.GetExecutable(t), "serve", "--config", nodeConfigPath)
+		command.Stderr = log
+		testutil.RequireNoError(t, command.Start())
+		t.Cleanup(func() { _, _ = command.Wait(), log.Close() })
+	}
+	config := testutil.Must(client.LoadConfig(former.ConfigPath))
+	config.Countries["nl"] = client.CountryConfig{Seeds: seeds}
+	testutil.RequireNoError(t, client.SaveConfig(configPath, config))
+	restored := harness.AttachCluster(t, configPath, filepath.Join(directory, "*.log"))
+	recoverCountry(t, restored, directory)
+	return restored
+}
+
+func TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	production := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	production.MustRun(oldEvents, "append", shard)
+	waitUntilArchived(t, production, shard, "nl/_registry")
+
+	rehearsal := restoreOntoNewNodes(t, production, getStoreURL(production)+"?access=read-only", "rehearsal-")
+	requireOutput(t, rehearsal.MustRun("", "history", shard, "kept"), "MARKER-kept")
+	requireOutput(t, rehearsal.Run("", "store", "take-over", "nl/*"), "access=read-only")
+	rehearsal.MustRun("", "erase", shard, "--key", "kept")
+	rehearsal.Run("", "compact", shard).RequireExitCode(t, 3)
+
+	// compact would fail for a store with another owner, or with an object of the rehearsal.
+	production.MustRun(`{"key":"last","type":"scanned","payload":"MARKER-last"}`, "append", shard)
+	production.MustRun("", "compact", shard)
+	waitUntilArchived(t, production, shard)
+	restored := restoreOntoNewNodes(t, production, getStoreURL(production), "restored-")
+	restored.MustRun("", "store", "take-over", "nl/*")
+	restored.MustRun(`{"key":"new","type":"scanned"}`, "append", shard)
+	requireOutput(t, restored.MustRun("", "history", shard, "kept"), "MARKER-kept")
+	requireOutput(t, restored.MustRun("", "history", shard, "last"), "MARKER-last")
+	requireOutput(t, production.Run("", "compact", shard), "does not own the object store")
+	restored.MustRun("", "audit", shard)
+}
