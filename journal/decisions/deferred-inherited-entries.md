@@ -48,5 +48,6 @@ asked for `--lost-node` for a node with unapplied entries of another generation.
 - A join with deferred entries takes at least one more heartbeat interval of 50 ms, and one query for each 2 MiB. Other joins are unchanged.
 - The membership and the write-ahead log have an optional field, so a recovery sets it only at feature level 2. Below that, a node that was named as lost must be emptied before it starts, as for epochs.
 - An old image of a founder more often has unapplied entries, so a recovery that must accept a loss more often needs that `--lost-node` too.
-- A joiner's records may be ones whose loss the operator accepted. The leader then applies its entries early, as it did before. Waiting could stall a shard that needs that joiner.
+- A joiner's records may be ones whose loss the operator accepted. The leader ignores those of a generation before that of `originCommit`. A restored backup has no generation, so for one
+  the leader applies its entries early. That and feature level 1 are a known issue, with expected failures in `inherited_limit_test.go`.
 - A founder's records from a backup, or from a majority whose other disks are lost, are already applied. If a later recovery accepts their loss, the node quarantines them.

@@ -62,8 +62,12 @@ func (s *localState) isApplierLagging() bool {
 }
 
 // hasJoinerAhead reports whether a joiner has applied records after the leader's, and so refuses its snapshot.
-func (c *reportCollector) hasJoinerAhead() bool {
-	return c.isLeader() && slices.ContainsFunc(c.listReports(), func(p *report) bool { return !p.hasLog && p.position > c.applied.Position })
+// Such records from a generation before that of originCommit were abandoned, and prove no commit.
+func (c *reportCollector) hasJoinerAhead(originCommit logVersion) bool {
+	return c.isLeader() && slices.ContainsFunc(c.listReports(), func(p *report) bool {
+		isAbandoned := p.applied.generation != 0 && p.applied.generation < originCommit.generation
+		return !p.hasLog && p.position > c.applied.Position && !isAbandoned
+	})
 }
 
 // emitDeferredMembership repeats the applied point with the last provisional membership in the queue, because a

@@ -149,7 +149,7 @@ func (r *Replica) emitBatches() {
 		(r.snapshot == nil || !r.snapshot.isEmitted) {
 		if p.isNextBatchDeferred() {
 			r.emitDeferredMembership()
-			if p.outstandingCount > 0 || !r.reports.hasJoinerAhead() {
+			if p.outstandingCount > 0 || !r.reports.hasJoinerAhead(p.queue[0].membership.originCommit) {
 				break
 			}
 		}

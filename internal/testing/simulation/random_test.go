@@ -22,7 +22,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and of the tests TestRandomFaultsWhile...")
 	seedCount = flag.Uint64("seed-count", 60, "number of seeds that each of those tests runs")
 	isTracing = flag.Bool("print-trace", false, "print faults and replica logs")
-	delayStep = flag.Duration("delay-step", 20*time.Millisecond, "interval between the delays of runAtEachJoinDelay")
+	delayStep = flag.Duration("delay-step", 10*time.Millisecond, "interval between the delays of runAtEachJoinDelay")
 )
 
 // summary counts what a run exercised.
@@ -138,6 +138,14 @@ func TestRandomFaults(t *testing.T) { requireNoViolation(t, nil) }
 func TestOppositeRecoveriesLeaveNoDivergedFounder(t *testing.T) {
 	for _, hasFeatureLevel1 := range []bool{false, true} {
 		if _, failure := runSeed(1988, func(o *options) { o.hasFeatureLevel1 = hasFeatureLevel1 }); failure != "" {
+			t.Error(failure)
+		}
+	}
+}
+
+func TestNamingASupersededNodeAsLostLosesNoReceipt(t *testing.T) {
+	for _, seed := range []uint64{2592, 3405, 4528} {
+		if _, failure := runSeed(seed, nil); failure != "" {
 			t.Error(failure)
 		}
 	}

@@ -18,7 +18,7 @@ const diskFullRetryInterval = 100 * time.Millisecond
 // succeed, because Pebble cannot continue after a failed write to its log or manifest.
 //
 // Pebble would panic after any other failed write or sync, so only the Database learns of it. From then on, every
-// modification succeeds without effect: the files stay as after a crash at the failed call.
+// modification by Pebble succeeds without effect: the files stay as after a crash at the failed call.
 type spaceWaitingFileSystem struct {
 	vfs.FS
 	monitor *fileutil.WriteMonitor
