@@ -30,6 +30,8 @@ type appendConnection struct {
 	*transport.Conn
 	nodeName string
 	shard    *sharedShard
+	// state is what refreshState has fetched on the connection, or nil.
+	state *writerState
 	// verifier counts the goroutine that has set isVerifying.
 	verifier sync.WaitGroup
 	// proofs belongs to that goroutine.
@@ -91,62 +93,6 @@ func (p *pipeline) getOldestAttemptAge(now time.Time) time.Duration {
 // waitUntilSent closes the connection if the write fails.
 func (c *appendConnection) waitUntilSent() { _, _ = c.Write(nil) }
 
-// selectReplica returns the replica to use, and the time allowed for connecting to it.
-func (s *sender) selectReplica() (node, time.Duration, error) {
-	route, err := s.resolveRoute()
-	if s.hasRoute = err == nil; err != nil {
-		return node{}, 0, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// Further Writers spread over the replicas.
-	if !s.getTarget().hasWriter.Swap(true) {
-		s.selector.nodeName = s.client.findResponsiveNode(s.getTarget().name)
-	}
-	return s.selector.selectNode(route.listReplicas()), s.selector.scaleTimeout(connectTimeout, time.Now()), nil
-}
-
-// resolveRoute checks the registry after each round of failures on all replicas, because the shard may have moved.
-func (s *sender) resolveRoute() (route, error) {
-	cluster := s.client.cluster
-	known, err := cluster.resolveForAppends(s.ctx, s.getTarget().name)
-	s.mutex.Lock()
-	failureCount := s.selector.failureCount
-	s.mutex.Unlock()
-	if err != nil || failureCount < s.checkedFailureCount+len(known.listReplicas()) {
-		// The selector forgets old failures.
-		s.checkedFailureCount = min(s.checkedFailureCount, failureCount)
-		return known, err
-	}
-	s.checkedFailureCount = failureCount
-	cluster.checkRegistry(s.ctx, s.shard.GetCountry())
-	return cluster.resolveForAppends(s.ctx, s.getTarget().name)
-}
-
-// connect replaces the connection by a new one, after prepare, if set, has succeeded on it.
-func (s *sender) connect(prepare func(context.Context, *appendConnection) error) error {
-	replica, timeout, err := s.selectReplica()
-	if err != nil {
-		return err
-	}
-	connection, err := s.dialReplica(s.ctx, replica, timeout)
-	if err != nil {
-		return err
-	}
-	if prepare != nil {
-		ctx, cancel := context.WithTimeout(s.ctx, resultTimeout+timeout)
-		defer cancel()
-		if err := prepare(ctx, connection); err != nil {
-			connection.Close()
-			return err
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.useConnection(connection)
-	return nil
-}
-
 // replaceStalledConnection changes to another replica, unless the stalled connection answers first. An
 // overloaded node is slow with both, so it loses no writer, and skips the handshakes that were cancelled.
 func (s *sender) replaceStalledConnection() error {
@@ -160,11 +106,7 @@ func (s *sender) replaceStalledConnection() error {
 	}
 	stalled.cancelDial = cancel
 	s.mutex.Unlock()
-	var successor *appendConnection
-	replica, timeout, err := s.selectReplica()
-	if err == nil {
-		successor, err = s.dialReplica(ctx, replica, timeout)
-	}
+	successor, err := s.openConnection(ctx, nil)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -191,19 +133,6 @@ func (w *Writer) endStall(connection *appendConnection) {
 		w.pipeline.isStalled = false
 		w.startSender()
 	}
-}
-
-// reportConnectionFailure makes the selector avoid the replica of connection. The caller holds the mutex.
-func (w *Writer) reportConnectionFailure(connection *appendConnection, now time.Time) {
-	w.selector.nodeName = connection.nodeName
-	w.selector.reportFailure(now)
-}
-
-func (w *Writer) dialReplica(ctx context.Context, replica node, timeout time.Duration) (*appendConnection, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	conn, err := transport.Dial(ctx, w.client.certificate, replica.target, transport.ProtocolAppend)
-	return &appendConnection{Conn: conn, nodeName: replica.Name, shard: w.getTarget()}, err
 }
 
 // useConnection requires the mutex, and that no attempt is in flight.
@@ -250,13 +179,17 @@ func (w *Writer) setSuccessor(connection, successor *appendConnection) {
 }
 
 func (w *Writer) dialNamedReplica(nodeName string) (*appendConnection, error) {
-	route, err := w.client.cluster.resolveForAppends(w.ctx, w.getTarget().name)
+	ctx, cancel := context.WithTimeout(w.ctx, maxScaledTimeout)
+	defer cancel()
+	shard := w.getTarget()
+	route, err := w.client.cluster.resolveForAppends(ctx, shard.name)
 	if err != nil {
 		return nil, err
 	}
 	for _, replica := range route.listReplicas() {
 		if replica.Name == nodeName {
-			return w.dialReplica(w.ctx, replica, maxScaledTimeout)
+			conn, err := transport.Dial(ctx, w.client.certificate, replica.target, transport.ProtocolAppend)
+			return &appendConnection{Conn: conn, nodeName: nodeName, shard: shard}, err
 		}
 	}
 	return nil, entry.Errorf(entry.CodeNotFound, "node %.80q is not a replica of shard %s", nodeName, route.shard)
@@ -285,7 +218,7 @@ func (w *Writer) markStalled(connection *appendConnection, kind stallKind, now t
 	}
 	connection.stall, w.pipeline.isStalled = kind, true
 	w.pipeline.lastFailure = entry.Errorf(entry.CodeUnavailable, "node %s has not answered an entry for %s", connection.nodeName, w.pipeline.getOldestAttemptAge(now).Round(time.Millisecond))
-	w.reportConnectionFailure(connection, now)
+	w.selector.reportFailure(connection.nodeName, now)
 }
 
 // scaleTimeout lengthens timeout for the Writer's latency and its recent changes of replica. The caller holds the mutex.

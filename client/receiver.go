@@ -42,7 +42,7 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 	}
 	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.nodeName, cmp.Or(connection.responseError, err)))
 	if connection.stall == stallNone {
-		w.reportConnectionFailure(connection, time.Now())
+		w.selector.reportFailure(connection.nodeName, time.Now())
 	}
 	if w.finishMove(); w.connection == connection {
 		w.connection = nil
@@ -128,7 +128,9 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 			return entry.Errorf(entry.CodeMalformedFrame, "the result for id %d answers no attempt in flight", message.GetId())
 		}
 		if connection.activityTime = now; results[i].hasUsedSequence() {
-			connection.failureTime = time.Time{}
+			if connection.failureTime = (time.Time{}); !response.GetIsSlow() && !w.pipeline.window.isCongested() {
+				w.selector.reportTimelyReceipt()
+			}
 		} else if connection.failureTime.IsZero() && classifyRefusal(entry.GetCode(results[i].Err)) == refusalTransient {
 			connection.failureTime = now
 		}
@@ -137,7 +139,9 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 		w.endStall(connection)
 	}
 	connection.isSlow = response.GetIsSlow()
-	if name := response.GetMoveTo(); name != "" && !connection.isMoving && !w.selector.hasFailed(name, now) {
+	// Each timely receipt allows one move from a slow replica even to one that has failed.
+	mayReturn := connection.isSlow && w.selector.failureCount == 0
+	if name := response.GetMoveTo(); name != "" && !connection.isMoving && (mayReturn || !w.selector.hasFailed(name, now)) {
 		w.startMove(connection, name)
 	}
 	w.finishMove()

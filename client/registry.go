@@ -160,7 +160,12 @@ func (c *cluster) loadRegistry(ctx context.Context, code string, minPosition uin
 		return nil, entry.Errorf(entry.CodeUnavailable, "no node has supplied registry %s: %v", country.name, context.Cause(ctx))
 	}
 	if snapshot := country.current.Load(); !snapshot.reaches(minPosition) {
-		address, err := callNodes(ctx, c.root, country.name, country.listSources(), func(ctx context.Context, endpoint Endpoint) (string, error) {
+		sources := country.listSources()
+		var requests map[string]*headRequest
+		if snapshot == nil {
+			requests = country.requestHeads(sources[min(1, len(sources)):])
+		}
+		address, err := callNodes(ctx, c.root, country.name, sources, func(ctx context.Context, endpoint Endpoint) (string, error) {
 			return endpoint.Node.Address, country.updateFrom(ctx, endpoint, minPosition)
 		})
 		if err != nil {
@@ -170,7 +175,7 @@ func (c *cluster) loadRegistry(ctx context.Context, code string, minPosition uin
 			// The seed that answered first may be cut off from its cluster.
 			ctx, cancel := context.WithTimeout(ctx, retry.HedgeDelay)
 			defer cancel()
-			country.checkAllSources(ctx, slices.DeleteFunc(slices.Clone(country.seeds), func(seed node) bool { return seed.Address == address }))
+			country.checkAllSources(ctx, slices.DeleteFunc(slices.Clone(country.seeds), func(seed node) bool { return seed.Address == address }), requests)
 		}
 	}
 	return country.current.Load(), nil

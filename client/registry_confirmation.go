@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // A copy of a registry proves that what it lists exists. Only a majority of the registry's replicas can
@@ -51,7 +52,7 @@ func (c *cluster) refreshRegistry(ctx context.Context, code string) (_ *registry
 	}
 	country := c.countries[code]
 	// The replicas that the copy lists may all have been replaced.
-	defer time.AfterFunc(retry.HedgeDelay, func() { country.checkAllSources(ctx, country.listSources()) }).Stop()
+	defer time.AfterFunc(retry.HedgeDelay, func() { country.checkAllSources(ctx, country.listSources(), nil) }).Stop()
 	headCtx, cancel := context.WithTimeout(ctx, min(2*confirmTimeout, c.timeout))
 	defer cancel()
 	head, isConfirmed, err := c.root.GetHead(headCtx, country.name, 0)
@@ -68,9 +69,43 @@ func (c *cluster) refreshRegistry(ctx context.Context, code string) (_ *registry
 	return country.current.Load(), isConfirmed && err == nil, nil
 }
 
+// headRequest is a call of fetchHead that overlaps the first fetch of the registry.
+type headRequest struct {
+	// done is closed once head and err are set.
+	done chan struct{}
+	head proof.Head
+	err  error
+}
+
+// requestHeads returns a running headRequest for the address of each of sources.
+func (c *country) requestHeads(sources []node) map[string]*headRequest {
+	requests, root := map[string]*headRequest{}, c.cluster.root
+	for _, source := range sources {
+		request := &headRequest{done: make(chan struct{})}
+		requests[source.Address] = request
+		go func() {
+			defer close(request.done)
+			ctx, cancel := context.WithTimeout(root.ctx, registryCatchUpTimeout)
+			defer cancel()
+			endpoint := newEndpoint(root.certificate, source)
+			defer endpoint.HTTPClient.CloseIdleConnections()
+			request.head, request.err = c.fetchHead(ctx, endpoint)
+		}()
+	}
+	return requests
+}
+
+// waitForSuccess is false for a nil request.
+func (r *headRequest) waitForSuccess() bool {
+	if r != nil {
+		<-r.done
+	}
+	return r != nil && r.err == nil
+}
+
 // checkAllSources applies the entries that any of sources has. If ctx ends first, it continues in the
 // background for up to registryCatchUpTimeout.
-func (c *country) checkAllSources(ctx context.Context, sources []node) {
+func (c *country) checkAllSources(ctx context.Context, sources []node, requests map[string]*headRequest) {
 	root := c.cluster.root
 	checkCtx, cancel := context.WithTimeout(root.ctx, registryCatchUpTimeout)
 	go func() {
@@ -80,7 +115,12 @@ func (c *country) checkAllSources(ctx context.Context, sources []node) {
 			group.Go(func() {
 				endpoint := newEndpoint(root.certificate, source)
 				defer endpoint.HTTPClient.CloseIdleConnections()
-				_ = c.checkSource(checkCtx, endpoint) // A source that fails adds nothing to the copy.
+				// A source that fails adds nothing to the copy.
+				if request := requests[source.Address]; request.waitForSuccess() {
+					_ = c.advanceToHead(checkCtx, endpoint, request.head)
+				} else {
+					_ = c.checkSource(checkCtx, endpoint)
+				}
 			})
 		}
 		group.Wait()

@@ -138,7 +138,7 @@ func (c *country) checkUnlistedSeeds() {
 	registered := c.current.Load().state.ListNodes()
 	c.checkAllSources(ctx, slices.DeleteFunc(slices.Clone(c.seeds), func(seed node) bool {
 		return slices.ContainsFunc(registered, func(other entry.Node) bool { return other.Address == seed.Address })
-	}))
+	}), nil)
 }
 
 // checkAnySource is checkSource for the first node that answers. Without an answer the copy stays as it is,
@@ -153,14 +153,24 @@ func (c *country) checkAnySource(ctx context.Context) {
 
 // checkSource applies the entries that source has now.
 func (c *country) checkSource(ctx context.Context, source Endpoint) error {
+	head, err := c.fetchHead(ctx, source)
+	if err != nil {
+		return err
+	}
+	return c.advanceToHead(ctx, source, head)
+}
+
+// fetchHead returns the unverified head of source's registry.
+func (c *country) fetchHead(ctx context.Context, source Endpoint) (proof.Head, error) {
 	response, err := source.newReadService().GetHead(ctx, connect.NewRequest(&api.GetHeadRequest{Shard: string(c.name)}))
 	if err != nil {
-		return err
+		return proof.Head{}, err
 	}
-	head, err := proof.ParseHead(response.Msg.GetHead())
-	if err != nil {
-		return err
-	}
+	return proof.ParseHead(response.Msg.GetHead())
+}
+
+// advanceToHead applies the entries of source up to its head.
+func (c *country) advanceToHead(ctx context.Context, source Endpoint, head proof.Head) error {
 	if base := c.current.Load(); base.contradictsHead(head) {
 		return c.replaceFrom(ctx, source, base, head)
 	}

@@ -37,16 +37,17 @@ type replicaSelector struct {
 	jitter float64
 }
 
-// selectNode returns the replica in use, or else a random one.
-func (s *replicaSelector) selectNode(replicas []node) node {
+// listCandidates returns those of replicas that have not failed: the one in use, and then the others in
+// random order. If all have failed, it returns the one that failed first.
+func (s *replicaSelector) listCandidates(replicas []node) []node {
 	moveToFront(shuffleNodes(replicas), s.nodeName)
-	index := slices.IndexFunc(replicas, func(replica node) bool { return !slices.Contains(s.failedNames, replica.Name) })
-	if index < 0 {
-		s.failedNames = s.failedNames[1:]
-		return s.selectNode(replicas)
+	for ; ; s.failedNames = s.failedNames[1:] {
+		candidates := slices.DeleteFunc(slices.Clone(replicas), func(replica node) bool { return slices.Contains(s.failedNames, replica.Name) })
+		if len(candidates) > 0 {
+			s.nodeName = candidates[0].Name
+			return candidates
+		}
 	}
-	s.nodeName = replicas[index].Name
-	return replicas[index]
 }
 
 // hasFailed reports whether the replica has failed recently. The node that proposes it cannot know that.
@@ -54,13 +55,16 @@ func (s *replicaSelector) hasFailed(nodeName string, now time.Time) bool {
 	return now.Sub(s.failureTime) <= failureRetention && slices.Contains(s.failedNames, nodeName)
 }
 
-func (s *replicaSelector) reportFailure(now time.Time) {
+func (s *replicaSelector) reportFailure(nodeName string, now time.Time) {
 	if now.Sub(s.failureTime) > failureRetention {
 		s.failedNames, s.failureCount = nil, 0
 	}
-	s.nodeName, s.failedNames, s.failureTime = "", append(s.failedNames, s.nodeName), now
+	s.nodeName, s.failedNames, s.failureTime = "", append(s.failedNames, nodeName), now
 	s.failureCount, s.jitter = s.failureCount+1, rand.Float64()
 }
+
+// reportTimelyReceipt restores the timeouts. The receipt shows that neither the shard nor the caller's link is overloaded.
+func (s *replicaSelector) reportTimelyReceipt() { s.failureCount = 0 }
 
 // scaleTimeout at least doubles timeout for each recent failure. Changing replicas costs a handshake, and
 // helps nothing if they are all overloaded or the caller's own link is slow.
@@ -100,7 +104,7 @@ func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.
 		if failure == nil {
 			selector.nodeName = c.findResponsiveNode(shard)
 		}
-		endpoint := c.endpoints.getEndpoint(selector.selectNode(route.listReplicas()))
+		endpoint := c.endpoints.getEndpoint(selector.listCandidates(route.listReplicas())[0])
 		// With the first probe, a failure to connect leaves no outcome unknown.
 		failedNames := slices.Clip(triedNames)
 		triedNames = append(failedNames, endpoint.Node.Name)
@@ -125,8 +129,8 @@ func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.
 			return value, latest
 		}
 		failure = retry.SelectFailure(failure, latest)
-		selector.reportFailure(time.Now())
-		c.endpoints.setPreferredNode(shard, selector.selectNode(route.listReplicas()).Name)
+		selector.reportFailure(endpoint.Node.Name, time.Now())
+		c.endpoints.setPreferredNode(shard, selector.listCandidates(route.listReplicas())[0].Name)
 		wait.Sleep(ctx, delays.GetNextDelay(latest))
 	}
 	return value, explainContextError(ctx, shard, failure)

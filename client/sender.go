@@ -126,10 +126,6 @@ func (s *sender) handleSetupError(err *entry.Error) {
 		return
 	}
 	s.pipeline.lastFailure = retry.SelectFailure(s.pipeline.lastFailure, err)
-	// A majority confirms that a port is pending, so that is no failure of this replica.
-	if err.Code != entry.CodePortPending {
-		s.selector.reportFailure(time.Now())
-	}
 	s.mutex.Unlock()
 	s.leaveFailedCountry()
 	wait.Sleep(s.ctx, s.backoff.GetNextDelay(err))
@@ -213,7 +209,7 @@ func (s *sender) openSession() error {
 	s.mutex.Unlock()
 
 	if !s.isStateSufficient(&pending.content) {
-		if err := s.refreshState(&pending.content, targets); err != nil {
+		if err := s.refreshState(pending.content, targets); err != nil {
 			return err
 		}
 	}
@@ -265,27 +261,31 @@ func (s *sender) switchSession(grant HeldGrant, next *session) {
 
 // refreshState fetches the grants up to one that allows content. It replaces the connection, because
 // only a new stream can ask for the state.
-func (s *sender) refreshState(content *entry.Entry, targets []uint64) error {
+func (s *sender) refreshState(content entry.Entry, targets []uint64) error {
+	ended := s.endedGrants
+	findRefusal := func(state *writerState) *entry.Error {
+		_, refusal := state.selectGrant(&content, s.options.Grant, ended)
+		return refusal
+	}
 	query := stateQuery{
 		publicKey: s.client.signer.GetPublicKey(), includeUnaccepted: s.options.Grant != 0, ignoreAcceptance: s.options.Grant != 0,
 		forPort: s.getForPort(), targets: targets, previousGrant: s.previousGrant,
-		isSufficient: func(state *writerState) bool {
-			_, refusal := state.selectGrant(content, s.options.Grant, s.endedGrants)
-			return refusal == nil
-		},
+		isSufficient: func(state *writerState) bool { return findRefusal(state) == nil },
 	}
-	return s.connect(func(ctx context.Context, connection *appendConnection) error {
-		state, err := s.client.callWriterState(ctx, s.getTarget().name, query, connection.FetchWriterState)
-		if err != nil {
+	connection, err := s.connect(func(ctx context.Context, connection *appendConnection) (err error) {
+		if connection.state, err = s.client.callWriterState(ctx, connection.shard.name, query, connection.FetchWriterState); err != nil {
 			return err
 		}
-		s.state = state
 		connection.shard.isOpen.Store(true)
-		if _, refusal := state.selectGrant(content, s.options.Grant, s.endedGrants); refusal != nil && refusal.Code == entry.CodeUnavailable {
+		if refusal := findRefusal(connection.state); refusal != nil && refusal.Code == entry.CodeUnavailable {
 			return refusal
 		}
 		return nil
 	})
+	if err == nil {
+		s.state = connection.state
+	}
+	return err
 }
 
 func (s *sender) sendBatch() error {
@@ -293,7 +293,8 @@ func (s *sender) sendBatch() error {
 	connection := s.connection
 	if connection == nil {
 		s.mutex.Unlock()
-		return s.connect(nil)
+		_, err := s.connect(nil)
+		return err
 	}
 	shardID := s.takeBatch(time.Now())
 	s.deliverAndUnlock()

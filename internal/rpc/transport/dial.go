@@ -51,7 +51,11 @@ func (t Target) verifyServer(state tls.ConnectionState) error {
 	if t.Unauthenticated {
 		return nil
 	}
-	peer := newPeer(&state, "")
+	return t.VerifyPeer(newPeer(&state, ""))
+}
+
+// VerifyPeer checks that the server of a completed handshake has the target's key and a certificate of its authorities.
+func (t Target) VerifyPeer(peer Peer) error {
 	if peer.PublicKey != t.PublicKey || peer.PublicKey == (entry.PublicKey{}) {
 		return fmt.Errorf("%w: the server at %s presented key %s, expected %s", errWrongKey, t.Address, peer.PublicKey, t.PublicKey)
 	}

@@ -84,8 +84,9 @@ func (m *Machine) Dial(ctx context.Context, address netip.Addr) (net.Conn, error
 	bytes := address.As4()
 	target := m.network.machines[int(bytes[2])<<8|int(bytes[3])]
 	partitionDelay := max(0, time.Until(m.getLink(target).partitionedUntil))
+	addedRoundTrip := 2 * (m.getLink(target).delay - linkDelay)
 	m.network.mutex.Unlock()
-	if !wait.Sleep(ctx, partitionDelay+handshakeTime) {
+	if !wait.Sleep(ctx, partitionDelay+handshakeTime+addedRoundTrip) {
 		return nil, ctx.Err()
 	}
 	m.network.mutex.Lock()

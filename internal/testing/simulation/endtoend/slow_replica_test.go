@@ -19,6 +19,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
+// cutBytesPerSecond delivers nothing during a test.
+const cutBytesPerSecond = 0.01
+
 // latencyRecorder runs Writers in an open loop, and records the latency of each append.
 type latencyRecorder struct {
 	*cluster
@@ -102,10 +105,9 @@ func (c *cluster) listSlowNodes() (names []string) {
 
 func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 	const (
-		recoveryTime = 1500 * time.Millisecond
-		normalLatency = 50 * time.Millisecond
-		// cutBytesPerSecond delivers nothing during a test.
-		cutBytesPerSecond, slowBytesPerSecond = 0.01, 15_000
+		recoveryTime       = 1500 * time.Millisecond
+		normalLatency      = 50 * time.Millisecond
+		slowBytesPerSecond = 15_000
 	)
 	for seed, fault := range []struct {
 		name   string
