@@ -48,12 +48,13 @@ type Options struct {
 
 // Client is one key's access to a cluster. It is safe for concurrent use.
 type Client struct {
-	cluster     *cluster
-	signer      *entry.Signer
-	certificate *tls.Certificate
-	endpoints   endpointPool
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
+	cluster      *cluster
+	signer       *entry.Signer
+	certificate  *tls.Certificate
+	endpoints    endpointPool
+	requestLimit requestLimit
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
 }
 
 // cluster is the state that a Client shares with those derived from it.

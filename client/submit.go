@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,7 +20,36 @@ const (
 	// less than a probe waits behind it. The first has minRequestBytes.
 	requestDuration = connectTimeout / 2
 	minRequestBytes = minUploadBytesPerSecond
+	// rateRetention is how long a request's rate sizes the next one.
+	rateRetention = 3 * time.Second
 )
+
+// requestLimit sizes the requests of a Client's submissions. It is safe for concurrent use.
+type requestLimit struct {
+	mutex      sync.Mutex
+	sizeBytes  int
+	updateTime time.Time
+}
+
+func (l *requestLimit) getBytes() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.updateTime) > rateRetention {
+		return minRequestBytes
+	}
+	return l.sizeBytes
+}
+
+// recordRequest counts only the saved entries, so a shard that refuses some gets smaller requests.
+func (l *requestLimit) recordRequest(saved []signedEntry, duration time.Duration) {
+	savedBytes := 0
+	for _, signed := range saved {
+		savedBytes += len(signed.data)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sizeBytes, l.updateTime = int(min(max(time.Duration(savedBytes)*requestDuration/(duration+1), minRequestBytes), maxUploadBytes)), time.Now()
+}
 
 // submission is the state of Submit. It stops at the first entry that cannot be saved, which the
 // later ones usually depend on.
@@ -67,12 +97,12 @@ func (c *Client) submitEncoded(ctx context.Context, shard entry.ShardName, entri
 func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isAmbiguous []bool, isOutbox bool) []Result {
 	s := submission{client: c, keepProofs: isOutbox, shard: shard, entries: entries, isAmbiguous: isAmbiguous, receipts: map[int]Result{}}
 	var err error
-	for maxBytes := minRequestBytes; len(s.results) < len(entries) && err == nil && s.refusal == nil; {
-		end, sizeBytes := s.findBatchEnd(maxBytes)
-		_, err = transferToReplica(ctx, c, shard, getTransferTime(max(sizeBytes-maxBytes, 0)), func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
-			startTime := time.Now()
-			err := s.sendBatch(ctx, endpoint, end, sizeBytes)
-			maxBytes = int(min(max(time.Duration(sizeBytes)*requestDuration/(time.Since(startTime)+1), minRequestBytes), maxBatchBytes))
+	for len(s.results) < len(entries) && err == nil && s.refusal == nil {
+		excessBytes := max(len(entries[len(s.results)].data)-c.requestLimit.getBytes(), 0)
+		_, err = transferToReplica(ctx, c, shard, getTransferTime(excessBytes), func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
+			startTime, start := time.Now(), len(s.results)
+			err := s.sendBatch(ctx, endpoint)
+			c.requestLimit.recordRequest(entries[start:len(s.results)], time.Since(startTime))
 			return struct{}{}, err
 		})
 	}
@@ -102,7 +132,7 @@ func getTransferTime(sizeBytes int) time.Duration {
 // findBatchEnd returns the index after the next request's entries, and their size. The first may exceed maxBytes.
 func (s *submission) findBatchEnd(maxBytes int) (end, sizeBytes int) {
 	start := len(s.results)
-	for end, sizeBytes = start+1, len(s.entries[start].data); end < min(len(s.entries), start+maxBatchEntries); end++ {
+	for end, sizeBytes = start+1, len(s.entries[start].data); end < min(len(s.entries), start+maxUploadEntries); end++ {
 		next := s.entries[end].data
 		if sizeBytes+len(next) > maxBytes || !continuesSession(s.entries[end-1].data, next) {
 			break
@@ -119,9 +149,10 @@ func continuesSession(previous, next []byte) bool {
 	return previousErr == nil && nextErr == nil && b.Continues && b.Grant == a.Grant && b.Stream == a.Stream && b.Session == a.Session && b.Sequence == a.Sequence+1
 }
 
-// sendBatch makes one attempt with the unsaved entries before end. It returns an error if the first of
+// sendBatch makes one attempt with the next unsaved entries. It returns an error if the first of
 // them should be retried.
-func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint, end, sizeBytes int) error {
+func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
+	end, sizeBytes := s.findBatchEnd(s.client.requestLimit.getBytes())
 	start := len(s.results)
 	ctx, cancel := context.WithTimeout(ctx, resultTimeout+getTransferTime(sizeBytes))
 	defer cancel()

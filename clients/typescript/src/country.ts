@@ -4,7 +4,7 @@ import type { RegisteredNode } from "./changes.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { type Head, parseHead, verifyHead } from "./head.js";
 import type { SigningKey } from "./keys.js";
-import { closeWhenSilent } from "./liveness.js";
+import { closeWhenSilent, waitForFasterReplica } from "./liveness.js";
 import { getRegistryName } from "./names.js";
 import { decodePage } from "./record.js";
 import { checkReplacement, includesHead } from "./recovery.js";
@@ -135,10 +135,16 @@ export class Country {
             .filter((other) => other !== endpoint);
         const probing = new AbortController();
         void closeWhenSilent(endpoint, listOthers, registry.name, probing.signal);
+        void waitForFasterReplica(endpoint, shard, probing.signal).then((name) => {
+          if (!remaining.some((other) => other.name === name) || this.unavailableNodes.has(name)) return;
+          this.preferNode(shard, name);
+          endpoint.close();
+        });
         try {
+          const preferredName = this.preferredNodes.get(shard);
           const result = await attempt(endpoint, node);
           this.unavailableNodes.delete(node.name);
-          this.preferNode(shard, node.name);
+          if (this.preferredNodes.get(shard) === preferredName) this.preferNode(shard, node.name);
           return result;
         } catch (error) {
           if (!(error instanceof ChainlogError)) throw error;

@@ -38,3 +38,17 @@ export async function closeWhenSilent(
     }
   }
 }
+
+/** Resolves with the node that a slow replica proposes in its place, or with "" once `signal` aborts. */
+export async function waitForFasterReplica(endpoint: Endpoint, shard: string, signal: AbortSignal): Promise<string> {
+  while (!signal.aborted) {
+    try {
+      await sleep(PROBE_INTERVAL_MS, undefined, { signal });
+      const { moveTo } = await endpoint.callMethod("AppendService/GetLeader", { shard }, signal);
+      if (moveTo) return moveTo;
+    } catch {
+      // Either `signal` has aborted, or closeWhenSilent handles the node.
+    }
+  }
+  return "";
+}

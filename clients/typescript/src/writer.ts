@@ -134,6 +134,7 @@ export async function submitEntry(
         if (error instanceof ConnectionError) unsettledCount--;
         throw error;
       });
+      if (response.moveTo) country.preferNode(shard, response.moveTo);
       const [{ outcome, error, leader }] = response.results;
       if (outcome === "OUTCOME_SAVED") {
         return { outcome: "saved", shard, ...(await verifySavedResponse(country, shard, entry, response, signal)) };

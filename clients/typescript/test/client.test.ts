@@ -298,6 +298,20 @@ test("an append with a timeout of 3 s leaves a silent replica for the others", a
   assert.equal(getOutcome(await writer.appendEvents([createEvent("silent replica")])), "saved");
 });
 
+test("the next append goes to the replica that a slow one proposes", async (context) => {
+  const client = cluster.createClient({});
+  const replicas = (await client.getRegistry(SHARD)).getReplicas(SHARD);
+  const addresses: string[] = [];
+  alterResponses(context, (response, address) => {
+    if (!("results" in response) || addresses.push(address) > 1) return;
+    response.moveTo = replicas.findLast((replica) => replica.address !== address)?.name ?? "";
+  });
+  const writer = client.createWriter(SHARD, 77);
+  for (const key of ["slow", "fast", "still fast"]) getReceipt(await writer.appendEvents([createEvent(key)]));
+  const expected = replicas.findLast(({ address }) => address !== addresses[0])?.address;
+  assert.deepEqual(addresses.slice(1), [expected, expected]);
+});
+
 test("an unanswered append is unknown, and the same bytes later return its one receipt", async () => {
   const writer = cluster.createClient({ timeoutMs: 5000 }).createWriter(SHARD, 2);
   getReceipt(await writer.appendEvents([createEvent("before pause")]));
