@@ -42,7 +42,7 @@ export const responseSchemas = {
     proof: z
       .object({ headSize: uint64, headSignatures: bytes, subtreeHashes: bytes, registryPosition: uint64 })
       .optional(),
-    moveTo: text,
+    moveTo: z.string().optional(),
   }),
   "AppendService/GetLeader": z.object({ leader: z.object({ node: text }).optional(), moveTo: text }),
   "AppendService/GetWriterState": z.object({

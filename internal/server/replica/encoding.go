@@ -23,15 +23,19 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 	return buffer
 }
 
-// appendFlags packs flags into one number, the first flag in the lowest bit.
 func appendFlags(buffer []byte, flags ...bool) []byte {
+	return appendNumbers(buffer, packFlags(flags...))
+}
+
+// packFlags packs flags into one number, the first flag in the lowest bit.
+func packFlags(flags ...bool) uint64 {
 	var bits uint64
 	for i, flag := range flags {
 		if flag {
 			bits |= 1 << i
 		}
 	}
-	return appendNumbers(buffer, bits)
+	return bits
 }
 
 // reservedFlag is the value of the flags that pings and memberships of formatVersion must set for conditional appends.
@@ -64,8 +68,9 @@ func (d *decoder) readHash() (hash entry.Hash) {
 	return hash
 }
 
-func (d *decoder) readFlags(flags ...*bool) {
-	bits := d.ReadUvarint()
+func (d *decoder) readFlags(flags ...*bool) { unpackFlags(d.ReadUvarint(), flags...) }
+
+func unpackFlags(bits uint64, flags ...*bool) {
 	for i, flag := range flags {
 		*flag = bits&(1<<i) != 0
 	}

@@ -60,6 +60,8 @@ type Peer struct {
 	suspectsUs bool
 	// isLate is true while the link to the node is late; see minLateDelay.
 	isLate bool
+	// lateNode is another node to which the node has a late link, or 0.
+	lateNode NodeID
 	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
 	clockOffset int64
 }
@@ -159,16 +161,17 @@ func (m *Monitor) EncodePing(to NodeID) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	peer := m.peers[to]
-	ping := appendFlags([]byte{formatVersion}, peer == nil || !peer.isHeard(), m.isDeclining(), m.space == SpaceBelowReserve, m.space == SpaceExhausted,
+	flags := packFlags(peer == nil || !peer.isHeard(), m.isDeclining(), m.space == SpaceBelowReserve, m.space == SpaceExhausted,
 		reservedFlag, reservedFlag, peer != nil && peer.link.exceedsLimit, m.slowness.slowReplicaCount > 0)
-	return appendNumbers(ping, uint64(m.clock().Wall), uint64(m.streamCount))
+	return appendNumbers([]byte{formatVersion}, flags|uint64(m.findLateNode(to))<<lateNodeShift, uint64(m.clock().Wall), uint64(m.streamCount))
 }
 
 // ReceivePing processes the result of another node's EncodePing.
 func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 	var suspectsUs, declinesLeadership, isBelowReserve, isExhausted, hasReservedFlag, findsUsLate, isSlow bool
 	d := newDecoder(ping)
-	d.readFlags(&suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, new(bool), &hasReservedFlag, &findsUsLate, &isSlow)
+	flags := d.ReadUvarint()
+	unpackFlags(flags, &suspectsUs, &declinesLeadership, &isBelowReserve, &isExhausted, new(bool), &hasReservedFlag, &findsUsLate, &isSlow)
 	if !hasReservedFlag {
 		d.Fail("the node runs a release that cannot evaluate conditions; upgrade it")
 	}
@@ -188,7 +191,7 @@ func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 		peer.endSilence()
 		peer.isConnected, peer.Space, peer.StreamCount = true, space, streamCount
 		peer.suspectsUs, peer.DeclinesLeadership, peer.clockOffset = suspectsUs, declinesLeadership, clockOffset
-		peer.link.findsUsLate, peer.IsSlow = findsUsLate || suspectsUs, isSlow
+		peer.link.findsUsLate, peer.IsSlow, peer.lateNode = findsUsLate || suspectsUs, isSlow, NodeID(flags>>lateNodeShift)
 		peer.link.recordPing(wallTime, clockOffset)
 	})
 	return nil
@@ -280,7 +283,8 @@ func (m *Monitor) publishPeer(peer *peerRecord, before Peer) {
 		peer.link.lateTickCount = 0
 	}
 	peer.isLate = peer.link.lateTickCount >= minLateTickCount
-	if peer.Session != before.Session || peer.isLate != before.isLate || peer.IsSlow != before.IsSlow || peer.DeclinesLeadership != before.DeclinesLeadership {
+	if peer.Session != before.Session || peer.isLate != before.isLate || peer.IsSlow != before.IsSlow || peer.lateNode != before.lateNode ||
+		peer.DeclinesLeadership != before.DeclinesLeadership {
 		m.changes.Notify()
 	}
 }

@@ -28,6 +28,8 @@ const (
 	// maxSlowHold, after each relapse within maxSlowHold. That bounds the rate of handovers and moves.
 	minSlowHold = 2 * time.Second
 	maxSlowHold = 32 * time.Second
+	// A ping has Peer.lateNode above its flags, where earlier releases ignore it.
+	lateNodeShift = 16
 )
 
 // linkDelay is what a Monitor has measured of one peer.
@@ -104,6 +106,16 @@ func (m *Monitor) reportLag(node NodeID, origin string, lag signatureLag) {
 	})
 }
 
+// findLateNode returns the highest number of a node with a late link, other than excluded, or 0. The caller holds the mutex.
+func (m *Monitor) findLateNode(excluded NodeID) (found NodeID) {
+	for node, peer := range m.peers {
+		if peer.isLate && node != excluded {
+			found = max(found, node)
+		}
+	}
+	return found
+}
+
 // addSlowReplicas changes the number of this node's slow replicas, and restarts the time in which it declines leadership.
 func (m *Monitor) addSlowReplicas(count int, now time.Duration) {
 	m.mutex.Lock()
@@ -146,12 +158,16 @@ func (s *localState) shedsWriters() bool {
 // isTooSlowToLead reports whether the node of id is slow and a live majority is not. That majority then elects
 // a leader as if the node were dead, because a transfer would have to wait for the slow node's backlog.
 func (s *localState) isTooSlowToLead(id uint64) bool {
-	return s.getPeer(getNode(id)).IsSlow && s.membership.hasQuorumOf(func(voter uint64) bool {
+	node := getNode(id)
+	suspect := s.getPeer(node)
+	return (suspect.IsSlow || suspect.isLate) && s.membership.hasQuorumOf(func(voter uint64) bool {
 		peer := s.getPeer(getNode(voter))
-		return peer.IsAlive && !peer.IsSlow
+		// The node's own verdict may still be on its slow link.
+		isConvinced := suspect.IsSlow || peer.lateNode == node || getNode(voter) == s.config.Node
+		return peer.IsAlive && !peer.IsSlow && isConvinced
 	}) && slices.ContainsFunc(s.membership.voters, func(voter uint64) bool {
 		peer := s.getPeer(getNode(voter))
-		return peer.IsAlive && !peer.DeclinesLeadership
+		return getNode(voter) != node && peer.IsAlive && !peer.DeclinesLeadership
 	})
 }
 
