@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// handshakeRate and handshakeBurst apply for each processor. That rate takes about a third of it.
 	handshakeRate  = 250
 	handshakeBurst = 64
+	// idlePollInterval is how often the next handshake of an append stream looks for an idle processor.
+	idlePollInterval = 200 * time.Microsecond
 	// acceptRetryDelay follows an accept that failed for lack of descriptors or memory.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -36,12 +39,14 @@ var handshakeOwner = budget.Owner{1}
 type socketListener struct {
 	listener   net.Listener
 	handshakes *budget.Pool
-	// A node's handshake does not wait behind those of clients.
-	clientQueue, peerQueue *handshakeQueue
+	// A node's handshake does not wait behind those of clients, nor a writer's behind those for calls.
+	clientQueue, appendQueue, peerQueue *handshakeQueue
 }
 
 func newSocketListener(listener net.Listener, handshakes *budget.Pool) *socketListener {
-	return &socketListener{listener: listener, handshakes: handshakes, clientQueue: newHandshakeQueue(), peerQueue: newHandshakeQueue()}
+	clientQueue, appendQueue := newHandshakeQueue(), newHandshakeQueue()
+	appendQueue.limiter, appendQueue.isIdle = clientQueue.limiter, isSchedulerIdle
+	return &socketListener{listener: listener, handshakes: handshakes, clientQueue: clientQueue, appendQueue: appendQueue, peerQueue: newHandshakeQueue()}
 }
 
 // handshakeQueue paces key exchanges. After a failure thousands of writers connect at once, and their
@@ -50,6 +55,15 @@ type handshakeQueue struct {
 	// turn is a first-in, first-out mutex.
 	turn    chan struct{}
 	limiter *rate.Limiter
+	// isIdle, if not nil, admits handshakes beyond the rate while it returns true.
+	isIdle func() bool
+}
+
+// isSchedulerIdle reports whether no goroutine waits for a processor.
+func isSchedulerIdle() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() == 0
 }
 
 func newHandshakeQueue() *handshakeQueue {
@@ -64,7 +78,15 @@ func (q *handshakeQueue) waitForTurn(conn net.Conn) error {
 	if hasEnded(conn) {
 		return io.ErrUnexpectedEOF
 	}
-	time.Sleep(q.limiter.Reserve().Delay())
+	reservation := q.limiter.Reserve()
+	for q.isIdle != nil && reservation.Delay() > idlePollInterval {
+		// The sleep lets the scheduler find the goroutines whose sockets are ready.
+		if time.Sleep(idlePollInterval); q.isIdle() {
+			reservation.Cancel()
+			return nil
+		}
+	}
+	time.Sleep(reservation.Delay())
 	return nil
 }
 
@@ -111,6 +133,8 @@ func (g *handshakeGate) readFrom(conn net.Conn, buffer []byte) (int, error) {
 	if g.receivedBytes == 0 {
 		if g.queue = g.listener.clientQueue; bytes.Contains(buffer[:count], []byte(ProtocolPeer)) {
 			g.queue = g.listener.peerQueue
+		} else if bytes.Contains(buffer[:count], []byte(ProtocolAppend)) {
+			g.queue = g.listener.appendQueue
 		}
 		if count >= recordHeaderBytes {
 			g.helloBytes = recordHeaderBytes + int(binary.BigEndian.Uint16(buffer[3:]))

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -35,4 +37,20 @@ func TestHandshakesArePacedAndAbandonedOnesCostNothing(t *testing.T) {
 	testutil.RequireNoError(t, clientEnd.Close())
 	testutil.WaitUntil(t, "the server sees the end of the connection", func() bool { return hasEnded(serverEnd) })
 	requireDuration(0)
+}
+
+func TestHandshakesExceedTheRateOnlyWhileTheSchedulerIsIdle(t *testing.T) {
+	for _, isIdle := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, _ := net.Pipe()
+			queue, startTime := newHandshakeQueue(), time.Now()
+			queue.limiter, queue.isIdle = rate.NewLimiter(handshakeRate, 1), func() bool { return isIdle }
+			for range 1 + handshakeRate {
+				testutil.RequireNoError(t, queue.waitForTurn(conn))
+			}
+			if elapsed := time.Since(startTime).Round(time.Millisecond); isIdle && elapsed > time.Second/10 || !isIdle && elapsed != time.Second {
+				t.Errorf("with isIdle %t, the handshakes of one second took %s", isIdle, elapsed)
+			}
+		})
+	}
 }
