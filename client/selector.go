@@ -106,8 +106,8 @@ func transferToReplica[T any](callerCtx context.Context, c *Client, shard entry.
 		}
 		endpoint := c.endpoints.getEndpoint(selector.listCandidates(route.listReplicas())[0])
 		// With the first probe, a failure to connect leaves no outcome unknown.
-		failedNames := slices.Clip(triedNames)
-		triedNames = append(failedNames, endpoint.Node.Name)
+		failedNames := triedNames
+		triedNames = append(triedNames, endpoint.Node.Name)
 		if err = probeReplica(ctx, endpoint, shard, failedNames, selector.scaleTimeout(retry.HedgeDelay, time.Now())); err == nil {
 			attemptCtx, cancelAttempt := context.WithCancelCause(transferCtx)
 			go func(timeout time.Duration) {

@@ -7,7 +7,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
-| Writers | Seen once: a new Writer waited 3 s for each cut-off replica, 9.2 s with 7 replicas. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
 | Object store | `findPendingSegments` computes the last sealed position before `compareListing` counts the requests that it answers. After a pause between the two, `compact` could omit a newly sealed segment. |

@@ -114,7 +114,7 @@ func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 		inject func(ctx context.Context, c *cluster, slow, other *process)
 	}{
 		{"egress", func(ctx context.Context, c *cluster, slow, _ *process) {
-			limitLinksFrom(ctx, slow, c.nodes, 2*slowBytesPerSecond)
+			limitLinksFrom(ctx, slow, c.nodes, slowBytesPerSecond/2)
 		}},
 		{"ingress", func(ctx context.Context, c *cluster, slow, _ *process) {
 			for _, source := range c.nodes {
@@ -140,11 +140,14 @@ func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 					defer endFault()
 					faultTime := time.Now()
 					fault.inject(ctx, c, slow, other)
-					time.Sleep(3 * time.Second)
-					if fault.name == "ingress" {
-						if names := c.listSlowNodes(); !slices.Equal(names, []string{slow.name}) {
-							t.Errorf("the status names %q as slow, expected %s", names, slow.name)
+					var names []string
+					for ; time.Since(faultTime) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+						if len(names) == 0 && fault.name == "ingress" {
+							names = c.listSlowNodes()
 						}
+					}
+					if fault.name == "ingress" && !slices.Equal(names, []string{slow.name}) {
+						t.Errorf("the status names %q as slow, expected %s", names, slow.name)
 					}
 					endFault()
 					time.Sleep(time.Second)
