@@ -26,6 +26,7 @@ type TombstonePlanner func(targets []entry.Target) ([]entry.Entry, error)
 
 // AppendTombstones is AppendEntries that checks and sends a tombstone again if its condition fails. It bisects a tombstone
 // whose targets keep receiving events, so it can return more results than tombstones. They are in the order of the targets.
+// Of a key without packings and open holds that fails every attempt, it erases the events singly, up to the confirmed head.
 //
 // It calls planAgain, concurrently, for targets whose holds may have changed. An error of planAgain becomes their refusal.
 func (c *Client) AppendTombstones(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, planAgain TombstonePlanner) []TombstoneResult {
@@ -63,7 +64,11 @@ type tombstoneRetrier struct {
 // retryTombstone returns the final results for tombstone, whose attempt number attemptCount had result.
 func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.Tombstone, result Result, attemptCount int, shouldBisect bool) (results []TombstoneResult) {
 	partSize := len(tombstone.Targets)
-	if attemptCount == MaxErasureAttempts || entry.GetCode(result.Err) != entry.CodeConditionFailed || tombstone.Condition == nil {
+	hasFailed := entry.GetCode(result.Err) == entry.CodeConditionFailed && tombstone.Condition != nil
+	if attemptCount == MaxErasureAttempts || !hasFailed {
+		if hasFailed && partSize == 1 && tombstone.Targets[0].Position == 0 {
+			result = r.client.eraseUpToHead(ctx, r.shard, tombstone.Targets[0], result)
+		}
 		return []TombstoneResult{{result, partSize}}
 	}
 	if shouldBisect {

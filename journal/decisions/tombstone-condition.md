@@ -21,11 +21,19 @@ are not delayed and a resend after a leader's failure gets the same verdict. Roo
 A delayed copy is harmless, because each copy carries a check that passed.
 
 The price is that a harmless event also fails the condition. The client checks that tombstone's targets again, up to 32 times. A key that gets an event in every
-such interval is refused until its writer stops or `--remove-hold all` is given.
+such interval was refused until its writer stopped or `--remove-hold all` was given.
 [The review](../reviews/holds.md) made that a known issue, and added the bisection that saves the other targets of its tombstone.
 
 A container's hold in another shard takes no condition. The tombstone does not erase that hold, and shards have no common order, so the result equals that of
 erasing first.
+
+## Continuously written keys
+
+After its last attempt, the client erases such a key's events singly, up to a confirmed head. That covers no later hold or packing, so it needs no condition and no new format.
+It costs one target an event, and a rebuild of the row in each view, so the whole-key tombstone comes first.
+
+This is no fix for a key with a packing: erasing that event takes the key out of a hold that its container gets meanwhile. That needs the condition "no hold type since P" on the
+containers, and a permanent mark on events that pack, for a container that is itself packed meanwhile. It remains a known issue.
 
 ## A tombstone without the condition
 

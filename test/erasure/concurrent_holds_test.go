@@ -97,6 +97,34 @@ func TestErasureOfAKeyWithAnEventAfterEveryCheckEnds(t *testing.T) {
 	testutil.ExpectFailure(t, "after the check for holds", results[0].Err)
 }
 
+func TestUnpackedKeyWithAnEventAfterEveryCheckIsErasedUnlessItIsHeld(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.Context()
+	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{})
+	defer writer.Close()
+	for _, endsWithHold := range []bool{false, true} {
+		key, planCount := fmt.Append(nil, "box-", endsWithHold), 0
+		planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
+			tombstones, planErr := cluster.Client.PlanErasure(ctx, "nl/rtm", key)
+			events := []entry.Event{{Type: "customs_hold", Key: key}, {Type: "customs_release", Key: key}}
+			if planCount++; endsWithHold && planCount == client.MaxErasureAttempts {
+				events = events[:1]
+			}
+			_, err := writer.Append(ctx, events...)
+			return tombstones, errors.Join(planErr, err)
+		}
+		result := cluster.Client.AppendTombstones(ctx, "nl/rtm", testutil.Must(planAndAppend(nil)), planAndAppend)[0]
+		if (result.Outcome == client.Saved) == endsWithHold {
+			t.Errorf("Outcome = %s and Err = %v with endsWithHold = %t", result.Outcome, result.Err, endsWithHold)
+		}
+		for _, record := range listRecords(t, cluster, client.Query{Keys: [][]byte{key}}) {
+			if slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return event.IsStub() == endsWithHold }) {
+				t.Fatalf("an event at position %d has IsStub() = endsWithHold = %t", record.Position, endsWithHold)
+			}
+		}
+	}
+}
+
 func TestKeyWithAnEventAfterEveryCheckBlocksNoOtherTarget(t *testing.T) {
 	t.Parallel()
 	const busyIndex = 613
