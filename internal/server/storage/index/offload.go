@@ -255,16 +255,20 @@ func (x *Index) commitStoredRun(writer *runWriter) error {
 	if err := writer.commitPages(); err != nil {
 		return err
 	}
-	kept := []run{writer.run}
+	kept, replaced := []run{writer.run}, []run{}
 	for _, stored := range x.listStoredRuns() {
 		if stored.Last < writer.run.First || stored.First > writer.run.Last {
 			kept = append(kept, stored)
-		} else if err := deleteRuns(writer.batch, x.id, stored, stored); err != nil {
-			return err
+		} else {
+			replaced = append(replaced, stored)
 		}
 	}
 	slices.SortFunc(kept, func(a, b run) int { return cmp.Compare(a.First, b.First) })
-	if err := x.commitManifest(writer.batch, pebble.NoSync, func() { x.storedRuns = kept }); err != nil {
+	err := x.removeRuns(func() []run {
+		x.storedRuns = kept
+		return replaced
+	})
+	if err != nil {
 		return err
 	}
 	return x.removeCoveredRuns()
@@ -285,17 +289,27 @@ func (x *Index) removeCoveredRuns() error {
 	if count == 0 {
 		return nil
 	}
+	return x.removeRuns(func() (covered []run) {
+		count = x.countCoveredRuns()
+		covered, x.runs = x.runs[:count], x.runs[count:]
+		return covered
+	})
+}
+
+// removeRuns calls update with x.mutex held, and deletes the pages of the runs that it has removed.
+func (x *Index) removeRuns(update func() (removed []run)) error {
 	batch := x.database.pebble.NewBatch()
 	defer batch.Close() //nolint:errcheck // Only releases memory.
+	var removed []run
 	err := x.commitManifest(batch, pebble.NoSync, func() {
-		count = x.countCoveredRuns()
-		for _, covered := range x.runs[:count] {
-			_ = deleteRuns(batch, x.id, covered, covered) // Only an indexed batch can fail.
+		removed = update()
+		for _, source := range removed {
+			_ = deleteRuns(batch, x.id, source, source) // Only an indexed batch can fail.
 		}
-		x.runs = x.runs[count:]
 	})
-	if err == nil {
-		_, err = x.database.pebble.AsyncFlush() // As in mergeRuns.
+	// Pebble would free the pages only once later writes had filled its first level.
+	for i := 0; i < len(removed) && err == nil; i++ {
+		err = x.database.pebble.Compact(x.lifetime, removed[i].makePrefix(x.id), append(removed[i].makePrefix(x.id), byte(tableCount)), false)
 	}
 	return err
 }
