@@ -9,6 +9,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
-| Object store | `findPendingSegments` computes the last sealed position before `compareListing` counts the requests that it answers. After a pause between the two, `compact` could omit a newly sealed segment. |
 | Moves | The controller may still wait without end for a spare whose `object_store` is wrong, or whose disk fills during the copy. |
 | Proxy | A cursor's check and its read are two requests, so a resume from a bare position could miss a restore between them. |
