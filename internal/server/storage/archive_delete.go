@@ -49,6 +49,12 @@ func (l *recordLog) markForDeletion(ctx context.Context, name sealed.Name) error
 	if err == nil {
 		_, err = l.store.options.Objects.ReadRange(ctx, l.getObjectPrefix()+marker, 0, 1)
 	}
+	if errors.Is(err, fs.ErrNotExist) {
+		// A peer removes the marker once it has deleted the object.
+		if exists, readErr := l.hasObject(ctx, name.String()); !exists && readErr == nil {
+			return nil
+		}
+	}
 	if err != nil {
 		return newObjectError(name, fmt.Errorf("mark it for deletion: %w", err))
 	}

@@ -134,3 +134,24 @@ func TestErasureIsNotConfirmedForASegmentThatWasSealedAfterTheListing(t *testing
 		t.Error("HasErasedThrough covers a segment whose objects and uploads the Archiver has not examined")
 	}
 }
+
+func TestPeerThatFinishesADeletionFirstCausesNoFailure(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t, 1)
+	h.writers[0].AppendEvent("scan", "old", "marker-900000;")
+	f := newArchiveFixture(t, h.extend(1<<testSegmentHeight), 2, 1<<testSegmentHeight)
+	f.checkSettled()
+	f.compactAt(h.Admin.EraseKey("old"))
+	testutil.Must(f.replicas[0].archiver.RunStep(t.Context()))
+	// The peer deletes the object and its marker just after the second replica has written that marker.
+	f.bucket.intercept = func(operation string) (err error) {
+		if operation == "after put" {
+			f.bucket.intercept = nil
+			_, err = f.replicas[0].archiver.RunStep(t.Context())
+		}
+		return err
+	}
+	_, err := f.replicas[1].archiver.RunStep(t.Context())
+	testutil.RequireNoError(t, err)
+	f.checkSettled()
+}

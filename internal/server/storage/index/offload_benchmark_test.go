@@ -43,7 +43,7 @@ func BenchmarkStoredRuns(b *testing.B) {
 			database, bucket := openTestDatabase(b, vfs.Default, b.TempDir()), &countingBucket{Bucket: testutil.Must(objectstore.Open("file://" + b.TempDir()))}
 			testutil.RequireNoError(b, objectstore.Claim(b.Context(), bucket, "nl"))
 			x := testutil.Must(database.OpenIndex(1, 0, 0))
-			defer x.Close()
+			defer func() { testutil.RequireNoError(b, x.Close()) }()
 			x.SetStore(b.Context(), derived.NewStore(bucket, "nl", "shards/nl-0/"))
 			var sequences [writerCount]uint64
 			var offloadTime time.Duration
