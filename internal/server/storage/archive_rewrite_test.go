@@ -155,3 +155,19 @@ func TestPeerThatFinishesADeletionFirstCausesNoFailure(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	f.checkSettled()
 }
+
+// A recovery can shorten a log below the position at which its objects were checked, and then reuses those positions.
+func TestTombstoneBelowTheCheckedPositionOutdatesTheObject(t *testing.T) {
+	t.Parallel()
+	f := newRewriteFixture(t)
+	for _, replica := range f.replicas {
+		checked := *testutil.Must(replica.log.getReference(replica.log.getSegment(1)))
+		checked.CheckedPosition = f.GetPosition() + 100
+		testutil.Must(replica.log.setReference(checked))
+	}
+	f.erasedKeyCount = 10
+	f.compactAt(f.eraseNextKey())
+	f.checkReads(f.replicas[0], Range{})
+	f.AdvanceClock(testErasureDeadline - 50*time.Second)
+	f.checkSettled()
+}

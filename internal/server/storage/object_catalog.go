@@ -251,14 +251,11 @@ func (l *recordLog) outdateObject(source segment, tombstones Range) error {
 		l.objects.mutex.Lock()
 		defer l.objects.mutex.Unlock()
 		l.objects.erasedPositions[source.first] = max(tombstones.To, l.objects.erasedPositions[source.first])
-		switch {
-		case tombstones.To == 0:
+		if tombstones.To == 0 {
 			l.objects.rewrites.CancelDeferral(source.first)
-		case !l.objects.isCurrent(stored):
-		case stored.CheckedPosition >= tombstones.To:
-			return stored
-		default:
-			l.objects.rewrites.DeferRewrite(stored.Name, stored.Size, max(tombstones.From, stored.CheckedPosition+1))
+		} else if l.objects.isCurrent(stored) {
+			// CheckedPosition may be one that a recovery has reused, so it exempts no tombstone.
+			l.objects.rewrites.DeferRewrite(stored.Name, stored.Size, tombstones.From)
 		}
 		if stored == nil || !l.objects.rewrites.IsDeferred(stored.Name) {
 			l.objects.addPendingLocked(source.first)
