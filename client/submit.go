@@ -48,7 +48,7 @@ func (l *requestLimit) recordRequest(saved []signedEntry, duration time.Duration
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sizeBytes, l.updateTime = int(min(max(time.Duration(savedBytes)*requestDuration/(duration+1), minRequestBytes), maxUploadBytes)), time.Now()
+	l.sizeBytes, l.updateTime = int(min(max(time.Duration(savedBytes)*requestDuration/(duration+1), minRequestBytes), maxBatchBytes)), time.Now()
 }
 
 // submission is the state of Submit. It stops at the first entry that cannot be saved, which the
@@ -97,7 +97,14 @@ func (c *Client) submitEncoded(ctx context.Context, shard entry.ShardName, entri
 func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isAmbiguous []bool, isOutbox bool) []Result {
 	s := submission{client: c, keepProofs: isOutbox, shard: shard, entries: entries, isAmbiguous: isAmbiguous, receipts: map[int]Result{}}
 	var err error
-	for len(s.results) < len(entries) && err == nil && s.refusal == nil {
+	for hasStreamed := false; len(s.results) < len(entries) && err == nil && s.refusal == nil; {
+		if !hasStreamed && s.shouldStream() {
+			// The calls below settle what the stream has left.
+			startTime, start := time.Now(), len(s.results)
+			hasStreamed, _ = true, s.streamEntries(ctx)
+			c.requestLimit.recordRequest(entries[start:len(s.results)], time.Since(startTime))
+			continue
+		}
 		excessBytes := max(len(entries[len(s.results)].data)-c.requestLimit.getBytes(), 0)
 		_, err = transferToReplica(ctx, c, shard, getTransferTime(excessBytes), func(ctx context.Context, endpoint Endpoint) (struct{}, error) {
 			startTime, start := time.Now(), len(s.results)
@@ -129,10 +136,9 @@ func getTransferTime(sizeBytes int) time.Duration {
 	return time.Duration(sizeBytes) * time.Second / minUploadBytesPerSecond
 }
 
-// findBatchEnd returns the index after the next request's entries, and their size. The first may exceed maxBytes.
-func (s *submission) findBatchEnd(maxBytes int) (end, sizeBytes int) {
-	start := len(s.results)
-	for end, sizeBytes = start+1, len(s.entries[start].data); end < min(len(s.entries), start+maxUploadEntries); end++ {
+// findBatchEnd returns the index after the entries of the request from start, and their size. The first may exceed maxBytes.
+func (s *submission) findBatchEnd(start, maxCount, maxBytes int) (end, sizeBytes int) {
+	for end, sizeBytes = start+1, len(s.entries[start].data); end < min(len(s.entries), start+maxCount); end++ {
 		next := s.entries[end].data
 		if sizeBytes+len(next) > maxBytes || !continuesSession(s.entries[end-1].data, next) {
 			break
@@ -152,8 +158,8 @@ func continuesSession(previous, next []byte) bool {
 // sendBatch makes one attempt with the next unsaved entries. It returns an error if the first of
 // them should be retried.
 func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
-	end, sizeBytes := s.findBatchEnd(s.client.requestLimit.getBytes())
 	start := len(s.results)
+	end, sizeBytes := s.findBatchEnd(start, maxBatchEntries, s.client.requestLimit.getBytes())
 	ctx, cancel := context.WithTimeout(ctx, resultTimeout+getTransferTime(sizeBytes))
 	defer cancel()
 	results, err := s.appendEntries(ctx, endpoint, s.entries[start:end])
@@ -199,27 +205,28 @@ func (s *submission) appendEntries(ctx context.Context, endpoint Endpoint, entri
 	if count := len(response.Msg.GetResults()); count != len(entries) {
 		return nil, entry.Errorf(entry.CodeMalformedFrame, "node %s returned %d results for %d entries", endpoint.Node.Name, count, len(entries))
 	}
-	return s.verifyResponse(ctx, endpoint, response.Msg, entries)
-}
-
-// verifyResponse returns the results of entries. Its error is retriable.
-func (s *submission) verifyResponse(ctx context.Context, endpoint Endpoint, response *api.AppendResponse, entries []signedEntry) (results []Result, _ error) {
-	shardID, err := s.client.GetShardID(ctx, s.shard)
-	if err == nil {
-		sent := make([]sentEntry, len(entries))
-		for i, signed := range entries {
-			// No receipt matches the zero digest of an entry that does not decode.
-			if decoded, err := entry.Decode(signed.data); err == nil {
-				sent[i] = sentEntry{digest: decoded.ComputeDigest(shardID), signatures: decoded.Signatures, condition: signed.condition}
-			}
-			if s.keepProofs {
-				sent[i].data = signed.data
-			}
-		}
-		results, err = s.client.verifyResponse(ctx, s.client.cluster.getShard(s.shard), response, sent)
-	}
+	results, err := s.verifyResponse(ctx, response.Msg, entries)
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeUnavailable, "the receipts from node %s do not verify: %v", endpoint.Node.Name, err)
 	}
 	return results, nil
+}
+
+// verifyResponse returns the results of entries.
+func (s *submission) verifyResponse(ctx context.Context, response *api.AppendResponse, entries []signedEntry) ([]Result, error) {
+	shardID, err := s.client.GetShardID(ctx, s.shard)
+	if err != nil {
+		return nil, err
+	}
+	sent := make([]sentEntry, len(entries))
+	for i, signed := range entries {
+		// No receipt matches the zero digest of an entry that does not decode.
+		if decoded, err := entry.Decode(signed.data); err == nil {
+			sent[i] = sentEntry{digest: decoded.ComputeDigest(shardID), signatures: decoded.Signatures, condition: signed.condition}
+		}
+		if s.keepProofs {
+			sent[i].data = signed.data
+		}
+	}
+	return s.client.verifyResponse(ctx, s.client.cluster.getShard(s.shard), response, sent)
 }

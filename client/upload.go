@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// An upload batch costs two syncs and at least one round trip.
-	maxUploadEntries = 8192
-	maxUploadBytes   = 8 << 20
+	// An upload batch costs two syncs and about ten round trips.
+	maxUploadEntries = 32768
+	maxUploadBytes   = 24 << 20
 )
 
 // queuedEntry is an entry at the front of an outbox's queue.

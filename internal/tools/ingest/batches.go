@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// An outbox batch costs a few syncs, and bounds the memory that append uses.
-	maxOutboxBatchEntries = 8192
+	// An outbox batch costs a few syncs and round trips, and bounds the memory that append uses.
+	maxOutboxBatchEntries = 32768
 	maxOutboxBatchBytes   = 16 << 20
 	// outboxReadAheadEntries spares the reader of the input a goroutine switch for each entry.
 	outboxReadAheadEntries = 64
