@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,7 +21,15 @@ func (c Config) openObjectStore() (objectstore.Bucket, error) {
 	if c.ObjectStore == "" {
 		return nil, nil
 	}
-	return objectstore.Open(c.ObjectStore)
+	first, err := objectstore.Open(c.ObjectStore)
+	if err != nil || c.SecondObjectStore == "" {
+		return first, err
+	}
+	second, err := objectstore.Open(c.SecondObjectStore)
+	if err != nil {
+		return nil, fmt.Errorf("second_object_store: %w", err)
+	}
+	return objectstore.NewMirror(first, second), nil
 }
 
 // attachArchive gives a replica that is not started its archive. The registry is small, so all its records are its tail.
@@ -75,7 +84,12 @@ func (h *hostedShard) addArchiveStatus(status *api.ShardStatus) {
 		})
 	}
 	if h.tail != nil {
-		status.Problems = append(status.Problems, h.listTailProblems()...)
+		for _, problem := range h.listTailProblems() {
+			// Each code is one series of the metrics.
+			if !slices.ContainsFunc(status.Problems, func(other *api.Problem) bool { return other.Code == problem.Code }) {
+				status.Problems = append(status.Problems, problem)
+			}
+		}
 	}
 }
 

@@ -99,6 +99,8 @@ type Config struct {
 	// ObjectStore is the file:// or s3:// URL of the store that all nodes of the country share. Without
 	// one, the whole history stays in DataDirectory.
 	ObjectStore string `json:"object_store,omitempty"`
+	// SecondObjectStore is the URL of a store that gets a copy of every object.
+	SecondObjectStore string `json:"second_object_store,omitempty"`
 	// LocalHistoryBytes is the most sealed history that a node with an ObjectStore keeps, over all its shards.
 	LocalHistoryBytes int64 `json:"local_history_bytes,omitempty"`
 	// Witness makes the node a witness for other countries.
@@ -169,6 +171,8 @@ func (c Config) validate() error {
 	_, err := c.openObjectStore()
 	// The machine that writes a configuration needs no key.
 	require(err == nil || errors.Is(err, objectstore.ErrNoKey), "object_store: %v", err)
+	require(c.SecondObjectStore == "" || c.ObjectStore != "" && c.ObjectStore != c.SecondObjectStore && objectstore.IsReadOnly(c.ObjectStore) == objectstore.IsReadOnly(c.SecondObjectStore),
+		"second_object_store needs an object_store with another URL; access=read-only must be in both or in neither")
 	require(c.LocalHistoryBytes == 0 || c.LocalHistoryBytes > 0 && c.ObjectStore != "", "local_history_bytes is %d; it must be positive, and needs object_store", c.LocalHistoryBytes)
 	c = c.fillDefaults()
 	for _, field := range []struct {

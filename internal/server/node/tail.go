@@ -42,6 +42,11 @@ func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
 		}
 		problems = append(problems, &api.Problem{Code: "archive_behind", Message: message, Remedy: "check that the object store responds, and that the shard has a leader; the replicas retry by themselves"})
 	}
+	if status.IsErasureLate {
+		problems = append(problems, &api.Problem{
+			Code: "archive_failed", Message: fmt.Sprintf("the newest records in the object store may hold erased content: %v", status.Err), Remedy: "repair the object store; the replica retries by itself",
+		})
+	}
 	if len(status.UnknownNames) > 0 {
 		problems = append(problems, history.NewUnknownObjectsProblem(status.UnknownNames))
 	}

@@ -158,10 +158,7 @@ func (c *collector) cutToSignedHead(ctx context.Context, local *chain, extension
 		}) {
 			break
 		}
-		head, err := c.getLocation().ReadSegmentHead(ctx, signed.Position, signed.ChainHash)
-		if err == nil {
-			err = c.VerifyHead(head)
-		}
+		err := c.getLocation().CheckSegmentHead(ctx, signed.Position, signed.ChainHash, c.VerifyHead)
 		if err == nil {
 			break
 		}

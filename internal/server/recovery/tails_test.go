@@ -18,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // archivingNode is a sole replica that uploads its segments and its tail.
@@ -31,6 +32,7 @@ func startArchivingNode(t *testing.T, history *logtest.Log, bucket objectstore.B
 	n, returnTrue := &archivingNode{testNode: startRestoredNode(t, history, 0, bucket)}, func(context.Context) bool { return true }
 	n.uploader = archive.NewUploader(archive.Config{
 		Location: archive.Location{Bucket: bucket, Shard: history.Name, ShardID: history.ID}, Store: n.shard, Logger: slog.New(slog.DiscardHandler),
+		VerifyHead:      func(head proof.Head) error { return history.Country.GetRegistry().VerifyHead(history.Name, head) },
 		CheckOwnership:  func(context.Context) error { return nil },
 		ConfirmPosition: func(context.Context) (uint64, error) { return n.shard.GetPosition(), nil },
 		GetHead: func() (uint64, []byte) {
@@ -104,6 +106,20 @@ func TestRecoveryContinuesWithTheTail(t *testing.T) {
 		n := startRestoredNode(t, history, position, bucket)
 		n.requireRecovery(giveHead(history, archivedPosition+4), history, history.GetPosition())
 		n.requireRecords(history.GetPosition())
+	}
+}
+
+func TestErasureRoundGivesObjectsWithoutAHeadOne(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), archivedPosition)
+	bucket := uploadHistories(t, history)
+	upgraded := startArchivingNode(t, history, bucket)
+	upgraded.storeThrough(archivedPosition)
+	// The first round finds the objects of an earlier release, and the second a store that has lost their head.
+	for range 2 {
+		changeObjects(t, bucket, "heads/", deleteFile)
+		testutil.RequireNoError(t, upgraded.uploader.EraseThrough(t.Context(), archivedPosition))
+		startRestoredNode(t, history, 5, bucket).requireRecovery(giveHead(history, 5), history, archivedPosition)
 	}
 }
 

@@ -264,7 +264,9 @@ type objectListing struct {
 	objects []Object
 	// markedNames are those with a deletion marker, whether or not their objects exist.
 	markedNames []sealed.Name
-	otherNames  []string
+	// singleCopyNames are those of objects with objectstore.Object.LacksCopy.
+	singleCopyNames []sealed.Name
+	otherNames      []string
 	// formerNames are the objects of another shard ID under the shard's name.
 	formerNames []string
 }
@@ -295,6 +297,9 @@ func (l *recordLog) listStorePrefix(ctx context.Context, prefix string) (listing
 			listing.markedNames = append(listing.markedNames, name)
 		default:
 			listing.objects = append(listing.objects, Object{Name: name, Size: object.Size})
+			if object.LacksCopy {
+				listing.singleCopyNames = append(listing.singleCopyNames, name)
+			}
 		}
 	}
 	slices.SortFunc(listing.objects, func(a, b Object) int { return b.Compare(a.Name) })
@@ -350,7 +355,7 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 			l.objects.addPending(first)
 		}
 	}
-	for _, name := range listing.markedNames {
+	for _, name := range slices.Concat(listing.markedNames, listing.singleCopyNames) {
 		if name.First > l.base && name.First <= end && name.First == l.getSegment(name.First).first {
 			l.objects.addPending(name.First)
 		}
@@ -434,6 +439,9 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 	a.mutex.Unlock()
 	if !a.config.IsConfirmed(ctx, *latest) {
 		return false, nil
+	}
+	if hasCopies, err := a.confirmCopies(ctx, *latest, listing); !hasCopies {
+		return false, err
 	}
 	if isRetained, err := l.retainOnly(ctx, *latest, listing, isEvicting); !isRetained {
 		return false, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -40,14 +41,16 @@ func (l *recordLog) fetchPostings(ctx context.Context, name sealed.Name, directo
 	if extent.Size == 0 {
 		return nil, nil
 	}
-	data, err := l.fetchRange(ctx, name, extent.Offset, int64(extent.Size))
-	if err == nil {
-		data, err = extent.Decompress(data)
-	}
-	if err != nil {
-		return nil, newObjectError(name, err)
-	}
-	return data, nil
+	return objectstore.ReadAnyCopy(ctx, l.store.options.Objects, isObjectDamage, func(ctx context.Context) ([]byte, error) {
+		data, err := l.fetchRange(ctx, name, extent.Offset, int64(extent.Size))
+		if err == nil {
+			data, err = extent.Decompress(data)
+		}
+		if err != nil {
+			return nil, newObjectError(name, err)
+		}
+		return data, nil
+	})
 }
 
 // checkDerivedParts fails unless an object has the postings and group hashes that its records give.

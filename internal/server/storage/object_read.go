@@ -74,15 +74,24 @@ func (l *recordLog) fetchRange(ctx context.Context, name sealed.Name, offset, le
 }
 
 // fetchDirectory checks object.DirectoryHash, or sets it if it is zero.
-func (l *recordLog) fetchDirectory(ctx context.Context, object *Object) (directory *sealed.Directory, _ error) {
-	data, err := l.fetchDirectoryBytes(ctx, object)
-	if err == nil {
-		directory, err = l.decodeDirectory(data, object)
-	}
-	if err != nil {
-		return nil, newObjectError(object.Name, err)
-	}
-	return directory, nil
+func (l *recordLog) fetchDirectory(ctx context.Context, object *Object) (*sealed.Directory, error) {
+	directory, _, err := l.fetchDirectoryWithBytes(ctx, object)
+	return directory, err
+}
+
+func (l *recordLog) fetchDirectoryWithBytes(ctx context.Context, object *Object) (_ *sealed.Directory, data []byte, _ error) {
+	listed := *object
+	directory, err := objectstore.ReadAnyCopy(ctx, l.store.options.Objects, isObjectDamage, func(ctx context.Context) (directory *sealed.Directory, err error) {
+		*object = listed
+		if data, err = l.fetchDirectoryBytes(ctx, object); err == nil {
+			directory, err = l.decodeDirectory(data, object)
+		}
+		if err != nil {
+			return nil, newObjectError(object.Name, err)
+		}
+		return directory, nil
+	})
+	return directory, data, err
 }
 
 func (l *recordLog) fetchDirectoryBytes(ctx context.Context, object *Object) ([]byte, error) {
@@ -113,6 +122,12 @@ func (l *recordLog) decodeDirectory(data []byte, object *Object) (*sealed.Direct
 
 // fetchBlocks returns the verified records of consecutive blocks, with one request.
 func (l *recordLog) fetchBlocks(ctx context.Context, name sealed.Name, blocks []sealed.Block) ([][]sealed.Record, error) {
+	return objectstore.ReadAnyCopy(ctx, l.store.options.Objects, isObjectDamage, func(ctx context.Context) ([][]sealed.Record, error) {
+		return l.fetchBlocksOnce(ctx, name, blocks)
+	})
+}
+
+func (l *recordLog) fetchBlocksOnce(ctx context.Context, name sealed.Name, blocks []sealed.Block) ([][]sealed.Record, error) {
 	start := blocks[0].Offset
 	data, err := l.fetchRange(ctx, name, start, blocks[len(blocks)-1].GetEnd()-start)
 	if err != nil {
@@ -193,12 +208,9 @@ func (l *recordLog) getDirectory(object Object) (*sealed.Directory, error) {
 	if directory != nil {
 		return directory, nil
 	}
-	data, err := l.fetchDirectoryBytes(l.lifetime, &object)
-	if err == nil {
-		directory, err = l.decodeDirectory(data, &object)
-	}
+	directory, data, err := l.fetchDirectoryWithBytes(l.lifetime, &object)
 	if err != nil {
-		return nil, newObjectError(object.Name, err)
+		return nil, err
 	}
 	l.store.objectCache.directories.Add(object, directory)
 	l.objects.writeMutex.Lock()

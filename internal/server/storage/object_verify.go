@@ -249,7 +249,7 @@ func (l *recordLog) scrubObjects(ctx context.Context, positions Range) error {
 		source := l.getSegment(next)
 		stored, err := l.getReference(source)
 		if stored != nil && next == source.first {
-			err = l.checkObjectBytes(ctx, stored.Object)
+			err = l.checkEachCopy(ctx, stored.Object)
 		}
 		if err == nil && next == source.first && l.isEvicted(next) {
 			err = l.pinRecords(source)

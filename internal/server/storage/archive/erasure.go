@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
@@ -68,7 +69,7 @@ func (r *round) eraseChunks(ctx context.Context, position uint64) error {
 	}
 	r.updateStatus(func(status *Status) { status.UnknownNames = unknownNames })
 	var end uint64
-	for _, listed := range r.chunks {
+	for _, listed := range slices.Concat(r.chunks, r.damaged) {
 		end = max(end, listed.last)
 	}
 	r.verifyStarts(ctx)

@@ -53,26 +53,29 @@ func (l Location) StoreSegmentHead(ctx context.Context, store *storage.ShardStor
 	return l.Bucket.PutMarker(ctx, l.getHeadName(lastPosition, chainHash), content)
 }
 
-// ReadSegmentHead returns the stored head that includes chainHash at lastPosition. The caller must verify its signatures.
-func (l Location) ReadSegmentHead(ctx context.Context, lastPosition uint64, chainHash entry.Hash) (proof.Head, error) {
+// CheckSegmentHead fails unless a stored head includes chainHash at lastPosition, and passes verifyHead.
+func (l Location) CheckSegmentHead(ctx context.Context, lastPosition uint64, chainHash entry.Hash, verifyHead func(proof.Head) error) error {
 	name := l.getHeadName(lastPosition, chainHash)
 	listed, err := l.Bucket.List(ctx, name)
 	if err == nil && len(listed) == 0 {
 		err = fs.ErrNotExist
 	}
 	if err != nil {
-		return proof.Head{}, fmt.Errorf("read object %s: %w", name, err)
+		return fmt.Errorf("read object %s: %w", name, err)
 	}
 	content, err := l.readObject(ctx, listed[0], maxHeadProofBytes)
 	if err != nil {
-		return proof.Head{}, err
+		return err
 	}
 	var proved headProof
 	if err = json.Unmarshal(content, &proved); err == nil {
 		err = proved.checkInclusion(lastPosition, chainHash)
 	}
-	if err != nil {
-		return proof.Head{}, newInvalidError(name, err)
+	if err == nil {
+		err = verifyHead(proved.Head)
 	}
-	return proved.Head, nil
+	if err != nil {
+		return newInvalidError(name, err)
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ type round struct {
 	*Uploader
 	// listing has only the objects of the replica's history, and follows the round's changes.
 	listing
-	// damaged are the chunks that failed a read, and foreign those of another history or beyond the replica's records.
+	// damaged are the chunks that failed a read or lack a copy, and foreign those of another history or beyond the replica's records.
 	damaged, foreign []chunk
 	foreignStarts    []Start
 	verifiedNames    map[string]bool
@@ -48,7 +48,7 @@ func (u *Uploader) beginRound(ctx context.Context) (*round, error) {
 		return err == nil && chainHash == listedHash, !errors.Is(err, storage.ErrNotStored) && chainHash != listedHash
 	}
 	for _, start := range found.starts {
-		if isOwn, isForeign := compare(start.Position, start.chainHash); isOwn {
+		if isOwn, isForeign := compare(start.Position, start.chainHash); isOwn && !start.LacksCopy {
 			r.starts = append(r.starts, start)
 		} else if isForeign {
 			r.foreignStarts = append(r.foreignStarts, start)
@@ -56,7 +56,9 @@ func (u *Uploader) beginRound(ctx context.Context) (*round, error) {
 	}
 	for _, listed := range found.chunks {
 		r.generation = max(r.generation, listed.generation)
-		if isOwn, isForeign := compare(listed.last, listed.lastChainHash); isOwn {
+		if isOwn, isForeign := compare(listed.last, listed.lastChainHash); isOwn && listed.LacksCopy {
+			r.damaged = append(r.damaged, listed)
+		} else if isOwn {
 			r.chunks = append(r.chunks, listed)
 		} else if isForeign {
 			r.foreign = append(r.foreign, listed)
@@ -236,7 +238,11 @@ func (r *round) verifyChunks(ctx context.Context, chunks []chunk) (areIntact boo
 		if r.verifiedNames[listed.Name] {
 			continue
 		}
-		switch _, err := r.config.readChunk(ctx, listed, r.config.VerifyHead); {
+		err := objectstore.CheckEachCopy(ctx, r.config.Bucket, func(ctx context.Context) error {
+			_, err := r.config.readChunk(ctx, listed, r.config.VerifyHead)
+			return err
+		})
+		switch {
 		case isDamage(err):
 			r.config.Logger.Info("a chunk in the object store is unusable, and is replaced", "error", err)
 			r.chunks, r.damaged = slices.DeleteFunc(r.chunks, func(c chunk) bool { return c == listed }), append(r.damaged, listed)
@@ -249,12 +255,20 @@ func (r *round) verifyChunks(ctx context.Context, chunks []chunk) (areIntact boo
 	return len(r.damaged) == damagedCount, nil
 }
 
-// verifyStarts forgets the starts whose state is not the replica's, so that advanceStart replaces them.
+// verifyStarts forgets the starts whose state is not the replica's, or whose segment has no valid head, so that advanceStart replaces them.
 func (r *round) verifyStarts(ctx context.Context) {
 	r.starts = slices.DeleteFunc(r.starts, func(start Start) bool {
 		expected, localErr := r.readLocalState(start.Position)
-		actual, err := r.config.readStart(ctx, start)
-		return localErr == nil && (isDamage(err) || err == nil && !bytes.Equal(actual, expected))
+		return localErr == nil && isDamage(objectstore.CheckEachCopy(ctx, r.config.Bucket, func(ctx context.Context) error {
+			actual, err := r.config.readStart(ctx, start)
+			if err == nil && !bytes.Equal(actual, expected) {
+				return newInvalidError(start.Name, errors.New("it has another state"))
+			}
+			if err == nil {
+				err = r.config.CheckSegmentHead(ctx, start.Position, start.chainHash, r.config.VerifyHead)
+			}
+			return err
+		}))
 	})
 }
 

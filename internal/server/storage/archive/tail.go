@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -33,18 +34,20 @@ type UnusableObject struct {
 }
 
 func (l Location) readChunk(ctx context.Context, listed chunk, verifyHead func(proof.Head) error) (*chunkContent, error) {
-	data, err := l.readObject(ctx, listed.Object, maxContentBytes)
-	if err != nil {
-		return nil, err
-	}
-	content, err := decodeChunk(l.ShardID, listed, data)
-	if err == nil && verifyHead != nil {
-		err = verifyHead(content.Head)
-	}
-	if err != nil {
-		return nil, newInvalidError(listed.Name, err)
-	}
-	return content, nil
+	return objectstore.ReadAnyCopy(ctx, l.Bucket, isDamage, func(ctx context.Context) (*chunkContent, error) {
+		data, err := l.readObject(ctx, listed.Object, maxContentBytes)
+		if err != nil {
+			return nil, err
+		}
+		content, err := decodeChunk(l.ShardID, listed, data)
+		if err == nil && verifyHead != nil {
+			err = verifyHead(content.Head)
+		}
+		if err != nil {
+			return nil, newInvalidError(listed.Name, err)
+		}
+		return content, nil
+	})
 }
 
 // FindTails returns the longest tails of every history that end after position, the one that ends last first. Each
@@ -169,12 +172,14 @@ func (l Location) ReadStartState(ctx context.Context, start Start) (*verifier.Ve
 }
 
 func (l Location) readStart(ctx context.Context, start Start) ([]byte, error) {
-	data, err := l.readObject(ctx, start.Object, maxContentBytes)
-	if err != nil {
-		return nil, err
-	}
-	if data, err = getDecoder().DecodeAll(data, nil); err != nil {
-		return nil, newInvalidError(start.Name, err)
-	}
-	return data, nil
+	return objectstore.ReadAnyCopy(ctx, l.Bucket, isDamage, func(ctx context.Context) ([]byte, error) {
+		data, err := l.readObject(ctx, start.Object, maxContentBytes)
+		if err != nil {
+			return nil, err
+		}
+		if data, err = getDecoder().DecodeAll(data, nil); err != nil {
+			return nil, newInvalidError(start.Name, err)
+		}
+		return data, nil
+	})
 }

@@ -66,6 +66,8 @@ type Status struct {
 	Age time.Duration
 	// Err is the failure of the last step that used the store.
 	Err error
+	// IsErasureLate means that the erasure has failed for Config.ErasureInterval.
+	IsErasureLate bool
 	// UnknownNames are tail objects that are not of the shard's history. Nothing deletes them.
 	UnknownNames []string
 }
@@ -80,8 +82,8 @@ type Uploader struct {
 	roundSlot *semaphore.Weighted
 
 	// Only Run uses these.
-	erasedAt, listedAt time.Time
-	startPosition      uint64
+	erasedAt, erasureFailedAt, listedAt time.Time
+	startPosition                       uint64
 
 	mutex  sync.Mutex
 	status Status
@@ -139,7 +141,11 @@ func (u *Uploader) setPosition(position uint64) {
 // Run uploads until ctx ends. An idle shard makes one request in each idleListingInterval.
 func (u *Uploader) Run(ctx context.Context) {
 	for interval := stepInterval; wait.Sleep(ctx, interval); {
-		err := u.runStep(ctx)
+		// A failed erasure must not keep new records out of the store.
+		err := u.eraseIfDue(ctx)
+		if !errors.Is(err, objectstore.ErrNotOwner) {
+			err = cmp.Or(u.uploadIfDue(ctx), err)
+		}
 		if errors.Is(err, errChunkIsDamaged) {
 			u.erasedAt = time.Time{}
 		}
@@ -150,22 +156,31 @@ func (u *Uploader) Run(ctx context.Context) {
 	}
 }
 
-func (u *Uploader) runStep(ctx context.Context) error {
+func (u *Uploader) eraseIfDue(ctx context.Context) error {
+	size, _ := u.config.GetHead()
+	if size == 0 || u.isBackfilling() || !u.erasedAt.IsZero() && time.Since(u.erasedAt) <= u.config.ErasureInterval {
+		return nil
+	}
+	// Only a later erasure aborts uploads, since a starting replica would otherwise disturb its leader.
+	err := u.eraseThrough(ctx, size, !u.erasedAt.IsZero())
+	if u.erasureFailedAt = cmp.Or(u.erasureFailedAt, time.Now()); err == nil {
+		u.erasedAt, u.listedAt, u.erasureFailedAt = time.Now(), time.Now(), time.Time{}
+	}
+	u.updateStatus(func(status *Status) {
+		status.IsErasureLate = err != nil && time.Since(u.erasureFailedAt) > u.config.ErasureInterval
+	})
+	return err
+}
+
+func (u *Uploader) uploadIfDue(ctx context.Context) error {
 	status, isLeader, delay := u.GetStatus(), u.config.IsLeader(), takeoverDelay
 	size, _ := u.config.GetHead()
 	if isLeader {
 		delay = uploadDelay
 	}
-	switch isErasureDue := u.erasedAt.IsZero() || time.Since(u.erasedAt) > u.config.ErasureInterval; {
+	switch {
 	case size == 0:
 		return nil
-	case isErasureDue && !u.isBackfilling():
-		// Only a later erasure aborts uploads, since a starting replica would otherwise disturb its leader.
-		err := u.eraseThrough(ctx, size, !u.erasedAt.IsZero())
-		if err == nil {
-			u.erasedAt, u.listedAt = time.Now(), time.Now()
-		}
-		return err
 	case status.Age >= delay, len(status.UnknownNames) > 0 && time.Since(u.listedAt) > takeoverDelay:
 	case isLeader && (time.Since(u.listedAt) > idleListingInterval || u.findSegmentsEnd(u.startPosition) > u.startPosition):
 	default:
@@ -180,8 +195,12 @@ func (u *Uploader) runStep(ctx context.Context) error {
 		switch {
 		case !isLeader && u.GetStatus().Age < delay:
 			return nil
-		case u.erasedAt.IsZero() || u.isBackfilling():
+		case u.isBackfilling():
 			return errIsBackfilling
+		case u.erasedAt.IsZero() || !u.erasureFailedAt.IsZero():
+			if err := u.config.Bucket.CheckDeletion(ctx); err != nil {
+				return err
+			}
 		}
 		return r.uploadThrough(ctx, size)
 	})

@@ -142,7 +142,7 @@ func (d directory) listFiles(ctx context.Context, prefix string) ([]Object, erro
 			if err == nil && !file.IsDir() && strings.HasPrefix(name, prefix) {
 				var info fs.FileInfo
 				if info, err = file.Info(); err == nil {
-					files = append(files, Object{name, info.Size()})
+					files = append(files, Object{Name: name, Size: info.Size()})
 				}
 			}
 			if err == nil || errors.Is(err, fs.ErrNotExist) {

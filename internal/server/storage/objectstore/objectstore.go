@@ -50,6 +50,8 @@ type Bucket interface {
 type Object struct {
 	Name string
 	Size int64
+	// LacksCopy means that one store of a mirror lacks the object, or has another size.
+	LacksCopy bool
 }
 
 // Open returns the bucket at a file:// or s3:// URL, without contacting it.

@@ -56,7 +56,7 @@ func TestObjectsAreStoredReadAndDeleted(t *testing.T) {
 			ctx, content := t.Context(), make([]byte, size)
 			rand.Read(content)
 			testutil.RequireNoError(t, putBytes(t, bucket, "a/b/object", content, nil))
-			if listed := testutil.Must(bucket.List(ctx, "a/")); len(listed) != 1 || listed[0] != (Object{"a/b/object", size}) {
+			if listed := testutil.Must(bucket.List(ctx, "a/")); len(listed) != 1 || listed[0] != (Object{Name: "a/b/object", Size: size}) {
 				t.Fatalf("the listing is %v, expected one object of %d bytes", listed, size)
 			}
 			if data := testutil.Must(bucket.ReadRange(ctx, "a/b/object", size-100, 100)); !bytes.Equal(data, content[size-100:]) {

@@ -94,7 +94,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix string) (objects []Object, e
 	err = b.visitObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}, func(listed minio.ObjectInfo) error {
 		// Some servers list directories too.
 		if !strings.HasSuffix(listed.Key, "/") {
-			objects = append(objects, Object{strings.TrimPrefix(listed.Key, b.prefix), listed.Size})
+			objects = append(objects, Object{Name: strings.TrimPrefix(listed.Key, b.prefix), Size: listed.Size})
 		}
 		return nil
 	})

@@ -32,6 +32,8 @@ func openS3(address *url.URL) (Bucket, error) {
 func newS3Bucket(address *url.URL, transport http.RoundTripper) (Bucket, error) {
 	query := address.Query()
 	region, endpointText, deletion := query.Get("region"), query.Get("endpoint"), query.Get("deletion")
+	key := &requiredKey{profile: query.Get("profile")}
+	query.Del("profile")
 	query.Del("region")
 	query.Del("endpoint")
 	if deletion == "permanent" {
@@ -39,10 +41,10 @@ func newS3Bucket(address *url.URL, transport http.RoundTripper) (Bucket, error) 
 	}
 	endpoint, err := url.Parse(cmp.Or(endpointText, "https://s3."+region+".amazonaws.com"))
 	if err != nil || address.Host == "" || len(query) > 0 || region+endpointText == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
-		return nil, fmt.Errorf("%q is not s3://BUCKET/PREFIX with region=REGION, endpoint=https://HOST or both, and optionally deletion=permanent", address)
+		return nil, fmt.Errorf("%q is not s3://BUCKET/PREFIX with region=REGION, endpoint=https://HOST or both, and optionally profile=PROFILE and deletion=permanent", address)
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.New(&requiredKey{}), Secure: endpoint.Scheme == "https", MaxRetries: 3,
+		Creds: credentials.New(key), Secure: endpoint.Scheme == "https", MaxRetries: 3,
 		// For any host but Amazon's, the region is only a part of the signature.
 		Region:    cmp.Or(region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
 		Transport: singleHostTransport{transport, endpoint.Hostname(), address.Host},
@@ -84,20 +86,26 @@ func checkHost(target *url.URL, host, bucket string) error {
 
 // requiredKey is a credentials.Provider that fails where credentials.Chain would continue anonymously.
 // It reads the shared credentials file for each request, so a new key needs no restart.
-type requiredKey struct{}
+type requiredKey struct {
+	// profile, unless empty, is the section of that file to use in place of the environment.
+	profile string
+}
 
 func (*requiredKey) IsExpired() bool { return true }
 
 func (k *requiredKey) Retrieve() (credentials.Value, error) { return k.RetrieveWithCredContext(nil) }
 
-func (*requiredKey) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+func (k *requiredKey) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
 	key, err := new(credentials.EnvAWS).RetrieveWithCredContext(credentialContext)
 	path := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(os.Getenv("HOME"), ".aws", "credentials"))
-	if key.AccessKeyID == "" && key.SecretAccessKey == "" {
-		key, err = (&credentials.FileAWSCredentials{Filename: path}).RetrieveWithCredContext(credentialContext)
+	if k.profile != "" || key.AccessKeyID == "" && key.SecretAccessKey == "" {
+		key, err = (&credentials.FileAWSCredentials{Filename: path, Profile: k.profile}).RetrieveWithCredContext(credentialContext)
 	}
 	if err == nil && (key.AccessKeyID == "" || key.SecretAccessKey == "") {
 		err = errors.New("the key lacks its ID or its secret")
+	}
+	if err != nil && k.profile != "" {
+		return key, fmt.Errorf("%w in profile %q of %s: %w", ErrNoKey, k.profile, path, err)
 	}
 	if err != nil {
 		return key, fmt.Errorf("%w in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in %s: %w", ErrNoKey, path, err)
