@@ -12,7 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -129,7 +128,7 @@ type Extension struct {
 	citedPositions []uint64
 	batches        []batch.Verified
 	// tail, unless nil, follows objects.
-	tail *archive.Tail
+	tail *signedTail
 	// previous is the extension without tail, or else without the last of objects. Between two objects, it has only Position, ChainHash and previous.
 	previous *Extension
 }

@@ -67,8 +67,9 @@ func (c *collector) findStoreExtensions(ctx context.Context, prefix *Prefix) (ex
 			continue
 		}
 		signed, uncoveredErr := c.cutToSignedHead(ctx, prefix.chain, end)
+		signed, partErr := c.extendToGivenHead(ctx, prefix.chain, signed, end)
 		isKnown := slices.ContainsFunc(extensions, func(other Extension) bool { return other.ChainHash == signed.ChainHash })
-		if err = errors.Join(err, uncoveredErr); len(signed.objects) > 0 && !isKnown {
+		if err = errors.Join(err, uncoveredErr, partErr); signed.previous != nil && !isKnown {
 			extensions = append(extensions, signed)
 		}
 	}
@@ -104,7 +105,7 @@ func (c *collector) followObjects(ctx context.Context, prefix *Prefix, objects o
 	for pending := []Extension{{History: prefix.History, Source: objectStoreName}}; len(pending) > 0; {
 		current, pendingCount := pending[0], len(pending)-1
 		for _, tail := range tails {
-			if tail.HasChainHash(current.Position, current.ChainHash) && tail.End.Position > current.Position {
+			if tail.hasChainHash(current.Position, current.ChainHash) && tail.end.Position > current.Position {
 				tail.base = &current
 			}
 		}
@@ -210,7 +211,7 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 				return errContradictsRecord
 			}
 			for _, tail := range tails {
-				if tail.End.ChainHash == record.ChainHash {
+				if tail.end.ChainHash == record.ChainHash {
 					containedTails = append(containedTails, tail)
 				}
 			}
@@ -253,6 +254,18 @@ func readObjectPage(ctx context.Context, log *storage.StoredLog, object storage.
 	return page, err
 }
 
+// newObjectsSource reads consecutive objects that have been verified.
+func newObjectsSource(log *storage.StoredLog, objects []storage.Object) batch.PageSource {
+	return func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
+		index := sort.Search(len(objects), func(i int) bool { return objects[i].First > from }) - 1
+		page, err := readObjectPage(ctx, log, objects[index], from, to)
+		if err != nil {
+			return err
+		}
+		return accept(page)
+	}
+}
+
 // contradictsStoredRecord reports whether local or the salvaged log has another chain hash than record, which is one of those up to lastPosition.
 func (c *collector) contradictsStoredRecord(ctx context.Context, local *chain, record batch.Anchor, lastPosition uint64) bool {
 	contradicts := func(stored *chain) bool {
@@ -274,18 +287,13 @@ func (e *Extension) readBatches(ctx context.Context, log *storage.StoredLog, sta
 	objects, shardID, firstPosition, objectsEnd := e.objects, state.GetShardID(), state.GetPosition()+1, e.getObjectsEnd().Position
 	lastPosition := objectsEnd
 	if e.tail != nil {
-		lastPosition = e.tail.End.Position
+		lastPosition = e.tail.end.Position
 	}
 	var read batch.PageSource = func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
 		if from > objectsEnd {
-			return e.tail.ReadPage(ctx, from, to, accept)
+			return e.tail.readPage(ctx, from, to, accept)
 		}
-		index := sort.Search(len(objects), func(i int) bool { return objects[i].First > from }) - 1
-		page, err := readObjectPage(ctx, log, objects[index], from, to)
-		if err != nil {
-			return err
-		}
-		return accept(page)
+		return newObjectsSource(log, objects)(ctx, from, to, accept)
 	}
 	tombstones := &batch.Tombstones{Fetch: func(ctx context.Context, positions []uint64) ([]*entry.Tombstone, error) {
 		found := make([]*entry.Tombstone, len(positions))

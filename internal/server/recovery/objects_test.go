@@ -269,3 +269,21 @@ func TestGivenHeadCoversTheObjectsOfAnEarlierRelease(t *testing.T) {
 	n.requireRecovery(request, history, 2*segmentLength)
 	n.requireRecords(2 * segmentLength)
 }
+
+func TestGivenHeadCoversAPartOfAnObjectButNoneThatItCannotBeLinkedTo(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := uploadHistories(t, history)
+	changeObjects(t, bucket, "heads/", deleteFile)
+	for _, backupPosition := range []uint64{5, archivedPosition - 9} {
+		n, request := startRestoredNode(t, history, backupPosition, bucket), giveHead(history, archivedPosition-1)
+		n.requireRefusal(request, fmt.Sprintf("--accept-loss-after nl/rtm=%d", archivedPosition-1))
+		request.AcceptLossAfter = new(uint64(archivedPosition - 1))
+		n.requireRecovery(request, history, archivedPosition-1)
+		n.requireRecords(archivedPosition - 1)
+	}
+	// That root depends on a lost record, so it would not distinguish reordered objects.
+	request := giveHead(history, archivedPosition+1)
+	request.AcceptLossAfter = new(uint64(archivedPosition))
+	startRestoredNode(t, history, 5, bucket).requireRefusal(request, "no signed head")
+}

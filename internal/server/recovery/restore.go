@@ -75,7 +75,7 @@ func ReadStoredRegistry(ctx context.Context, location archive.Location, trustedS
 		if batches, err := (batch.Reader{ShardID: location.ShardID, Source: tail.ReadPage}).ReadRegistry(ctx, state, tail.GetHead(), trustedSets); err != nil {
 			evidence.unusable = append(evidence.unusable, archive.UnusableObject{LastPosition: tail.End.Position, Err: err})
 		} else {
-			evidence.histories = append(evidence.histories, Extension{History: newHistory(state, map[uint64]entry.Hash{}), batches: batches, tail: tail})
+			evidence.histories = append(evidence.histories, Extension{History: newHistory(state, map[uint64]entry.Hash{}), batches: batches, tail: newChunkTail(tail)})
 		}
 	}
 	selected, err := evidence.selectHistory(replica.RecoveryRequest{Shard: location.Shard, AcceptLossAfter: acceptLossAfter}, func(history Extension) (uint64, error) {
@@ -84,7 +84,7 @@ func ReadStoredRegistry(ctx context.Context, location archive.Location, trustedS
 	if err != nil {
 		return nil, err
 	}
-	return &batch.RegistryHistory{State: selected.state, Head: selected.tail.GetHead(), Batches: selected.batches}, nil
+	return &batch.RegistryHistory{State: selected.state, Head: selected.tail.head, Batches: selected.batches}, nil
 }
 
 // StoredHistory is a data shard's history in the object store.
@@ -152,7 +152,7 @@ func (h *StoredHistory) FindHead() (_ proof.Head, isFound bool) {
 	if h.tail == nil {
 		return proof.Head{}, false
 	}
-	return h.tail.GetHead(), h.tail.GetHead().Size == h.Position
+	return h.tail.head, h.tail.head.Size == h.Position
 }
 
 // Install makes the empty target hold the history, and returns the verifier at its end. target gets only the records

@@ -131,6 +131,7 @@ func (u *Uploader) updateStatus(update func(*Status)) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	update(&u.status)
+	u.observeHead()
 	u.observedHeads = slices.DeleteFunc(u.observedHeads, func(head observedHead) bool { return head.size <= u.status.Position })
 }
 
