@@ -49,6 +49,8 @@ type Schedule struct {
 	deferrals map[uint64]deferral // by the first position of the segment
 	// duePosition ends the tombstones that must not wait, because they are expedited, old or of unknown age.
 	duePosition uint64
+	// takeoverDelay is how much later than the leader this replica starts, as of the last TakeDueSegments.
+	takeoverDelay time.Duration
 }
 
 // NewSchedule returns the Schedule of a log that ends at position. It defers nothing unless deadline exceeds a minute.
@@ -75,7 +77,7 @@ func (s *Schedule) AddTombstone(position uint64, timestamp time.Time) {
 	} else {
 		s.batches = append(s.batches, tombstoneBatch{position, committedAt})
 	}
-	for len(s.batches) > 0 && s.getSlack(s.batches[0].committedAt, now) <= 0 {
+	for len(s.batches) > 0 && s.getSlack(s.batches[0].committedAt, now) <= -s.getMargin() {
 		s.duePosition, s.batches = max(s.duePosition, s.batches[0].lastPosition), s.batches[1:]
 	}
 }
@@ -95,7 +97,8 @@ func (s *Schedule) DeferRewrite(name sealed.Name, size int64, tombstonePosition 
 	defer s.mutex.Unlock()
 	delete(s.deferrals, name.First)
 	index := sort.Search(len(s.batches), func(i int) bool { return s.batches[i].lastPosition >= tombstonePosition })
-	if tombstonePosition > s.duePosition && index < len(s.batches) && s.getSlack(s.batches[index].committedAt, now) > 0 {
+	index = min(index, len(s.batches)-1) // A tombstone that is still to come follows the last batch.
+	if tombstonePosition > s.duePosition && index >= 0 && s.getSlack(s.batches[index].committedAt, now) > -s.takeoverDelay {
 		s.deferrals[name.First] = deferral{name, size, tombstonePosition, s.batches[index].committedAt}
 	}
 }
@@ -137,10 +140,10 @@ func (s *Schedule) TakeDueSegments(isLeader bool) (firstPositions []uint64) {
 		return cmp.Or(cmp.Compare(a.tombstonePosition, b.tombstonePosition), cmp.Compare(a.name.First, b.name.First))
 	})
 	var dueCount int
-	var workDuration time.Duration
-	if !isLeader {
-		workDuration = -s.getMargin() / 2
+	if s.takeoverDelay = 0; !isLeader {
+		s.takeoverDelay = s.getMargin() / 2
 	}
+	workDuration := -s.takeoverDelay
 	for i, deferred := range sorted {
 		workDuration += time.Duration(float64(deferred.size) / assumedBytesPerSecond * float64(time.Second))
 		if deferred.tombstonePosition <= s.duePosition || s.getSlack(deferred.committedAt, now) <= workDuration {

@@ -33,9 +33,25 @@ func TestTombstoneOfUnknownOrGreatAgeIsNotDeferred(t *testing.T) {
 	schedule, name := NewSchedule(time.Hour, 10, time.Now), sealed.Name{First: 1}
 	schedule.AddTombstone(20, time.Now().Add(-55*time.Minute))
 	schedule.AddTombstone(30, time.Now())
-	for position, expected := range map[uint64]bool{10: false, 20: false, 21: true, 30: true, 31: false} {
+	for position, expected := range map[uint64]bool{10: false, 20: false, 21: true, 30: true, 31: true} {
 		if schedule.DeferRewrite(name, 1, position); schedule.IsDeferred(name) != expected {
 			t.Errorf("for a tombstone from position %d, IsDeferred is %t", position, !expected)
 		}
+	}
+}
+
+func TestLaterTombstonesDoNotEndTheDelayOfAFollower(t *testing.T) {
+	now, name := time.Unix(1e9, 0), sealed.Name{First: 1}
+	schedule := NewSchedule(5*time.Minute, 0, func() time.Time { return now })
+	schedule.AddTombstone(10, now)
+	schedule.DeferRewrite(name, 1, 10)
+	now = now.Add(4*time.Minute + 5*time.Second)
+	schedule.AddTombstone(20, now)
+	due := schedule.TakeDueSegments(false)
+	if schedule.DeferRewrite(name, 1, 10); len(due) > 0 || !schedule.IsDeferred(name) {
+		t.Fatal("a follower starts the rewrite 5 s after the leader, expected 30 s")
+	}
+	if now = now.Add(25 * time.Second); len(schedule.TakeDueSegments(false)) != 1 {
+		t.Error("a follower has not started the rewrite 30 s after the leader")
 	}
 }
