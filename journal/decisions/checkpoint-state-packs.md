@@ -10,7 +10,7 @@ With 11 replicas and a checkpoint every 10 minutes, that extrapolates to 100 GB 
 | A chain of deltas | As the next row | A read applies thousands of them. Not built. |
 | **A delta from the first state of a pack** | Under 700 with no active writer, 1,000 with 50, and 33,000 with 5,000 | Chosen. The figures are bounds in `TestDeltaSizeFollowsTheActiveWriters`, for synthetic states of 23,000 grants. |
 
-The first guess was that sharing alone reaches 1 kB. It does only for few writers, since each costs about 5 bytes.
+The first guess was that sharing alone reaches 1 kB. It does only for few writers, since each costs 5 bytes or more.
 So a pack moves to the object store once a later one starts at an evicted position. No local trace of it stays:
 a reader lists the store, and checks the state against the hash in its checkpoint entry.
 

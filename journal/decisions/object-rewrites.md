@@ -16,6 +16,8 @@ A compaction between an upload and its confirmation also outdated the new object
 - A follower starts half of that margin later, by when it has normally confirmed the leader's object.
 - The schedule is only in memory. The reference on disk says that the object is outdated, so a restart makes it due. So do `compact` and a new replica. In those cases each replica may upload, as before.
 
+With the same load, the 8 segments are now uploaded 8 times.
+
 **"At most once in a deadline" cannot hold exactly.** A tombstone that commits just after a rewrite has read its records must be applied within one
 deadline, so the next rewrite starts sooner than that. The deadline is a promise and the interval is a cost, so the interval is the deadline less the margin and the queue: at most 52.5 minutes of an hour.
 
