@@ -42,6 +42,8 @@ func buildBackfillLogs(t *testing.T) (log, port *logtest.Log) {
 	revokeKey(log.Admin, "early")
 	revokeKey(log.Admin, "absent")
 	revokeKey(terminal, "late")
+	log.Admin.Reinstate(revokeKey(log.Admin, "reinstated"))
+	reinstated := requireGrantVerdict(t, log.Admin, "reinstated", "reinstated", 2, "")
 
 	grants := []entry.BackfilledGrant{
 		{Position: writers["early"].Grant, FormerKeys: listNamedKeys("early")},
@@ -51,6 +53,7 @@ func buildBackfillLogs(t *testing.T) (log, port *logtest.Log) {
 		{Position: writers["rescued's copy"].Grant, IssuerKeys: listNamedKeys("second thief", "rescued")},
 		{Position: writers["broker's copy"].Grant, IssuerKeys: listNamedKeys("broker")},
 		{Position: writers["inherited copy"].Grant, IssuerKeys: listNamedKeys("other")},
+		{Position: reinstated.Grant, IssuerKeys: listNamedKeys("other")},
 	}
 	requireBackfillVerdict(entry.CodeMalformedEntry, grants[1], grants[0])
 	requireBackfillVerdict(entry.CodeMalformedEntry, entry.BackfilledGrant{Position: terminal.Grant, ReplacedCount: 1})
@@ -63,6 +66,7 @@ func buildBackfillLogs(t *testing.T) (log, port *logtest.Log) {
 	requireFillerVerdict(t, writers["early"], entry.CodeGrantRevoked)
 	requireFillerVerdict(t, writers["absent's copy"], entry.CodeGrantRevoked)
 	requireFillerVerdict(t, writers["late"], "")
+	requireFillerVerdict(t, reinstated, "")
 	requireBackfillVerdict("")
 	requireBackfillVerdict(entry.CodeInvalidTarget)
 	requireBackfillVerdict(entry.CodeInvalidTarget, entry.BackfilledGrant{Position: writers["broker"].Grant, IssuerKeys: listNamedKeys("other")})

@@ -57,16 +57,37 @@ func (s *State) ApplyBackfill(backfill *entry.Backfill, position uint64, timesta
 	isListed := map[uint64]bool{}
 	for _, added := range backfill.Grants {
 		isListed[added.Position] = true
+	}
+	// No revocation has missed a dependency that the state already had, such as that of a reinstated key's new grant.
+	wasDependent := s.findDependencies(isListed)
+	for _, added := range backfill.Grants {
 		s.prependFormerKeys(s.grants[added.Position], added.FormerKeys, int(added.ReplacedCount))
 		s.addIssuerKeys(s.grants[added.Position], added.IssuerKeys)
 	}
+	for current := range s.findDependencies(isListed) {
+		if grant := current.grant; !wasDependent[current] && grant.IsLive(timestamp) && slices.ContainsFunc(listIdentities(s.ListPath(grant.Parent)...), current.revocation.isSignedBy) {
+			s.revokeSubtree(grant, position)
+		}
+	}
+}
+
+// dependency is a revocation and one of the listDependentGrants of its key.
+type dependency struct {
+	revocation *Revocation
+	grant      *Grant
+}
+
+// findDependencies returns the dependencies of the grants whose positions are in isListed.
+func (s *State) findDependencies(isListed map[uint64]bool) map[dependency]bool {
+	dependencies := map[dependency]bool{}
 	for _, revocation := range s.revocations {
 		for _, grant := range s.listDependentGrants(revocation.PublicKey) {
-			if isListed[grant.Position] && grant.IsLive(timestamp) && slices.ContainsFunc(listIdentities(s.ListPath(grant.Parent)...), revocation.isSignedBy) {
-				s.revokeSubtree(grant, position)
+			if isListed[grant.Position] {
+				dependencies[dependency{revocation, grant}] = true
 			}
 		}
 	}
+	return dependencies
 }
 
 func (s *State) addIssuerKeys(grant *Grant, keys []entry.PublicKey) {

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,9 +9,11 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func (f *fixture) waitUntilRevoked(name string, shard entry.ShardName) {
@@ -52,11 +55,54 @@ func TestRevocationReachesAShardWhoseOnlyNodeWasDown(t *testing.T) {
 	f.MustRun("", "status", "--wait")
 }
 
-func TestForwardedRevocationEndsGrantsThatWereRotatedOrFlattenedBeforeTheUpgrade(t *testing.T) {
+// startFixtureBeforeUpgrade returns a country at feature level 1, and the node that holds only nl/rtm.
+func startFixtureBeforeUpgrade(t *testing.T) (*fixture, *devcluster.Process) {
 	f, spare := startFixtureWithSpareNodeAt(t, entry.FeatureLevelInitial, "nl", "nl/rtm")
 	if host := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl")).ListReplicaNodes("nl/rtm")[0]; host.Name != spare.Name {
 		f.MustRun("", "shard", "move", "nl/rtm", "--from", host.Name, "--to", spare.Name)
 	}
+	return f, spare
+}
+
+func TestStatusReportsABackfillThatWaitsForAnotherShard(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.MustRun("", "upgrade", "finalize", "nl")
+	spare.Stop()
+	f.CreatePortWithoutSplit(f.Client, "nl/ams")
+	harness.WaitUntil(t, "status reports the backfill", func() bool { return strings.Contains(f.Run("", "status").Stdout, keyhistory.ProblemBackfillPending) })
+	f.MustStart(spare)
+	f.MustRun("", "status", "--wait")
+}
+
+func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnotherShard(t *testing.T) {
+	f, _ := startFixtureBeforeUpgrade(t)
+	f.issueGrant("admin", "nl", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	copyPosition := f.issueGrant("admin", "nl/rtm", "scanner", "append")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.runAs("broker", "rotate", "nl", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+
+	// A port that was down during `revoke` gets only this entry.
+	state := testutil.Must(f.Client.GetConfirmedVerifier(harness.NewContext(t), "nl/rtm"))
+	revocation := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{
+		PublicKey: f.getSigner("successor").GetPublicKey(), Signer: f.Client.GetSigner().GetPublicKey(), Country: "nl",
+	}}
+	revocation.Sign(entry.Hash{}, f.Client.GetSigner())
+	if verdict := state.Apply(&verifier.Prepare(state.GetShardID(), [][]byte{revocation.Encode()})[0], state.GetTimestamp()); verdict.Err != nil {
+		t.Fatal(verdict.Err)
+	}
+	var err error
+	if _, isLive := state.FindLiveGrant(copyPosition); isLive {
+		err = errors.New("the flattened copy is live")
+	}
+	testutil.ExpectFailure(t, "the flattened copy is live", err)
+
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("successor"))
+	f.requireGrantCounts("nl/rtm", map[string]int{"scanner": 0})
+}
+
+func TestForwardedRevocationEndsGrantsThatWereRotatedOrFlattenedBeforeTheUpgrade(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
 	f.issueGrant("admin", "nl/rtm", "rotated", "append")
 	f.runAs("rotated", "rotate", "nl/rtm", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
 	for _, name := range []string{"first", "second"} {

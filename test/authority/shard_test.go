@@ -361,3 +361,11 @@ func TestCopyIssuesNoGrantToAKeyThatWasReplacedSinceItsSelection(t *testing.T) {
 	}
 	f.appendEvent("replacement", "nl/rtm")
 }
+
+func TestSelectionOmitsAPendingCopy(t *testing.T) {
+	f := startFixture(t)
+	f.issuePendingCopy("scanner")
+	if selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl/rtm", "nl")); len(selection.Own) != 0 {
+		t.Fatalf("the selection has %d grants, expected none", len(selection.Own))
+	}
+}

@@ -86,22 +86,28 @@ export function applyBackfill(state: State, { position, timestamp }: DecodedReco
     state.charges = new Map();
     return;
   }
+  const listDependent = (key: Buffer) => new Set([...additions.keys()].filter(createDependencyTest(state, key)));
+  // No revocation has missed a dependency that the state already had, such as that of a reinstated key's new grant.
+  const revocations = [...state.revocations.values()].map((revocation) => ({
+    ...revocation,
+    previouslyDependent: listDependent(revocation.key),
+  }));
   for (const [grant, { formerKeys, replacedKeyCount, issuerKeys }] of additions) {
     grant.replacedKeyCount = grant.replacedKeyCount > 0 ? grant.replacedKeyCount + formerKeys.length : replacedKeyCount;
     grant.formerKeys.unshift(...formerKeys);
     grant.issuerKeys.push(...issuerKeys);
   }
-  for (const { key, signer, signerPaths } of state.revocations.values()) {
-    const isDependent = createDependencyTest(state, key);
+  for (const { key, signer, signerPaths, previouslyDependent } of revocations) {
+    const dependent = listDependent(key);
     const isSigner = (issuer: Grant) =>
       getKey(issuer).equals(signer) || signerPaths.includes(computeSubjectPath(state, issuer));
     revokeGrants(
       state,
       position,
       (grant) =>
-        additions.has(grant) &&
+        dependent.has(grant) &&
+        !previouslyDependent.has(grant) &&
         isLive(grant, timestamp) &&
-        isDependent(grant) &&
         getGrantPath(state, grant.parent).some(isSigner),
     );
   }

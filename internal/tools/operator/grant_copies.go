@@ -153,7 +153,7 @@ func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) 
 
 // revokePendingCopies ends the pending copies that the client's key has issued, including those of an interrupted call.
 func (c *grantCopier) revokePendingCopies(ctx context.Context) error {
-	state, err := getConfirmedVerifier(ctx, c.client, c.destination)
+	state, err := c.client.GetConfirmedVerifier(ctx, c.destination)
 	if err != nil {
 		return err
 	}
@@ -183,8 +183,8 @@ func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, d
 	if err := errors.Join(sourceErr, destinationErr); err != nil {
 		return err
 	}
-	sourceState, sourceErr := getConfirmedVerifier(ctx, logClient, source)
-	destinationState, destinationErr := getConfirmedVerifier(ctx, logClient, destination)
+	sourceState, sourceErr := logClient.GetConfirmedVerifier(ctx, source)
+	destinationState, destinationErr := logClient.GetConfirmedVerifier(ctx, destination)
 	if err := errors.Join(sourceErr, destinationErr); err != nil {
 		return err
 	}
@@ -193,14 +193,14 @@ func CheckEarlierCopies(ctx context.Context, logClient *client.Client, source, d
 		for i, key := range grant.keys {
 			if holder := (grantHolder{key, grant.subject}); i < len(grant.keys)-1 || sourceHistory.hasRevocation(position) {
 				isWithdrawn[holder] = true
-			} else if _, isLive := findLiveGrant(sourceState, position); isLive {
+			} else if _, isLive := sourceState.FindLiveGrant(position); isLive {
 				isLiveInSource[holder] = true
 			}
 		}
 	}
 	var remaining []string
 	for _, position := range slices.Sorted(maps.Keys(destinationHistory)) {
-		grant, isLive := findLiveGrant(destinationState, position)
+		grant, isLive := destinationState.FindLiveGrant(position)
 		issuer, _ := destinationState.GetGrant(grant.Parent)
 		if isLive && !destinationHistory[position].isInherited && issuer.PublicKey == logClient.GetSigner().GetPublicKey() && !slices.Contains(keptKeys, grant.PublicKey) &&
 			isWithdrawn[grantHolder{destinationHistory[position].getFirstHolder(), grant.Subject}] && !isLiveInSource[grantHolder{grant.PublicKey, grant.Subject}] {

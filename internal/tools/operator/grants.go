@@ -13,25 +13,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// getConfirmedVerifier returns a state that covers every entry acknowledged before the call.
-func getConfirmedVerifier(ctx context.Context, logClient *client.Client, shard entry.ShardName) (*verifier.Verifier, error) {
-	head, err := logClient.GetConfirmedHead(ctx, shard, entry.GenesisPosition)
-	if err != nil {
-		return nil, err
-	}
-	state, err := logClient.GetVerifier(ctx, shard)
-	if err == nil && state.GetPosition() < head.Size {
-		return nil, entry.Errorf(entry.CodeNoQuorum, "shard %s has lost its majority, and no replica that answers has reached position %d", shard, head.Size)
-	}
-	return state, err
-}
-
-// findLiveGrant judges expiry by the time of the last entry, so it never misses a live grant.
-func findLiveGrant(state *verifier.Verifier, position uint64) (_ verifier.Grant, isLive bool) {
-	grant, found := state.GetGrant(position)
-	return grant, found && grant.IsLive(state.GetTimestamp())
-}
-
 // GrantSelection is the live grants of a shard, divided by whether a key can issue them again
 // elsewhere without changing who can revoke them.
 type GrantSelection struct {
@@ -56,7 +37,7 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 			return selection, fmt.Errorf("read the revocations in %s: %w", destination, err)
 		}
 	}
-	state, err := getConfirmedVerifier(ctx, logClient, source)
+	state, err := logClient.GetConfirmedVerifier(ctx, source)
 	if err != nil {
 		return selection, err
 	}
@@ -65,7 +46,9 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 	if err != nil {
 		return selection, err
 	}
-	grants = slices.DeleteFunc(grants, func(grant verifier.Grant) bool { return !grant.IsLive(state.GetTimestamp()) })
+	grants = slices.DeleteFunc(grants, func(grant verifier.Grant) bool {
+		return !grant.IsLive(state.GetTimestamp()) || grant.PublicKey.IsPending()
+	})
 	isWithdrawn, err := findWithdrawnGrants(ctx, logClient, source, grants, history)
 	if err != nil {
 		return selection, err
