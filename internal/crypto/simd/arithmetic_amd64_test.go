@@ -116,8 +116,45 @@ func TestPointKernelsMatchBigIntegersAtLimbBounds(t *testing.T) {
 	}
 }
 
+// The table kernels unpack and negate their addend themselves, and may skip half of the lanes.
+func TestTableAdditionMatchesPointAdditionAtLimbBounds(t *testing.T) {
+	requireSupport(t)
+	const negativeDigit = 32 << 32
+	random := rand.New(rand.NewPCG(4, 4))
+	for range 500 {
+		p := point{generateElement(random), generateElement(random), generateElement(random), generateElement(random)}
+		q := addend{generateElement(random), generateElement(random), generateElement(random), oneElement}
+		negated := addend{yPlusX: q.yMinusX, yMinusX: q.yPlusX}
+		subtractElements(&negated.t2D, &zeroElement, &q.t2D)
+		var tables laneTables
+		var digits vector
+		for lane := range laneCount {
+			stored := &q
+			if random.IntN(2) == 0 {
+				stored, digits[lane] = &negated, negativeDigit
+			}
+			tables[lane] = new(tableEntry)
+			for i, value := range []*element{&stored.yPlusX, &stored.yMinusX, &stored.t2D} {
+				var words wordVectors
+				packElement(&words, value)
+				tables[lane][i] = words.getLane(lane)
+			}
+		}
+		var expected point
+		addPoint(&expected, &p, &q)
+		usedLaneCount := 1 + random.IntN(laneCount)
+		addTableEntries(&p, &tables, &digits, usedLaneCount)
+		for lane := range usedLaneCount {
+			requireLane(t, "e", &p.e, lane, expected.e.getInteger(lane))
+			requireLane(t, "f", &p.f, lane, expected.f.getInteger(lane))
+			requireLane(t, "g", &p.g, lane, expected.g.getInteger(lane))
+			requireLane(t, "h", &p.h, lane, expected.h.getInteger(lane))
+		}
+	}
+}
+
 func TestCombsCoverAScalar(t *testing.T) {
-	for _, c := range []comb{smallComb, largeComb, baseComb} {
+	for _, c := range []comb{smallComb, largeComb, baseComb, wideBaseComb} {
 		if digitCount := c.blockCount * c.spacing; digitCount*c.toothCount < scalarBits || digitCount > maxDigitCount {
 			t.Errorf("comb %+v must cover %d bits with at most %d digits", c, scalarBits, maxDigitCount)
 		}

@@ -14,16 +14,17 @@ type comb struct{ toothCount, blockCount, spacing int }
 
 // The generator has its own copy of these. Each covers at least scalarBits.
 var (
-	smallComb = comb{toothCount: 6, blockCount: 1, spacing: 43}
-	largeComb = comb{toothCount: 8, blockCount: 2, spacing: 16}
-	baseComb  = comb{toothCount: 12, blockCount: 2, spacing: 11}
+	smallComb    = comb{toothCount: 6, blockCount: 1, spacing: 43}
+	largeComb    = comb{toothCount: 8, blockCount: 2, spacing: 16}
+	baseComb     = comb{toothCount: 12, blockCount: 2, spacing: 11}
+	wideBaseComb = comb{toothCount: 16, blockCount: 1, spacing: 16}
 )
 
 const (
 	scalarBits      = 255
 	smallEntryCount = 1 << 5
 	largeEntryCount = 2 << 7
-	maxToothCount   = 12
+	maxToothCount   = 16
 	maxDigitCount   = 43
 
 	// prefetchDistance is how many columns ahead entries are requested from memory.
@@ -40,13 +41,14 @@ type laneTables [laneCount]*tableEntry
 type combDigits [maxDigitCount]vector
 
 // getBaseTables returns the base point's table in every lane.
-var getBaseTables = sync.OnceValue(baseComb.buildBaseTables)
+var getBaseTables = sync.OnceValue(func() *laneTables { return baseComb.buildBaseTables(make([]tableEntry, baseComb.countEntries())) })
 
-// buildBaseTables gives each lane an eighth of every block to compute.
-func (c *comb) buildBaseTables() *laneTables {
+func (c *comb) countEntries() int { return c.blockCount << (c.toothCount - 1) }
+
+// buildBaseTables fills table, and gives each lane an eighth of every block to compute.
+func (c *comb) buildBaseTables(table []tableEntry) *laneTables {
 	const laneToothCount = 3
 	blockSize := 1 << (c.toothCount - 1)
-	table := make([]tableEntry, c.blockCount*blockSize)
 	var parts [laneCount][]tableEntry
 	var tables laneTables
 	for lane := range laneCount {
@@ -138,11 +140,14 @@ func (t *combTerm) setScalars(scalars *wordVectors) {
 		recodeLargeScalars(&t.digits, scalars)
 	case &baseComb:
 		recodeBaseScalars(&t.digits, scalars)
+	case &wideBaseComb:
+		recodeWideBaseScalars(&t.digits, scalars)
 	}
 }
 
 // sumTerms sets result to the sum of terms, which share their doublings. The first has the widest spacing.
-func sumTerms(result *point, terms ...*combTerm) {
+// The lanes from usedLaneCount on are some curve point.
+func sumTerms(result *point, usedLaneCount int, terms ...*combTerm) {
 	*result = identityPoint
 	spacing := terms[0].comb.spacing
 	for column := spacing - 1 + prefetchDistance; column >= 0; column-- {
@@ -152,12 +157,12 @@ func sumTerms(result *point, terms ...*combTerm) {
 					prefetchTableEntries(&t.tables, &t.digits[start+next])
 				}
 				if column < t.comb.spacing {
-					addTableEntries(result, &t.tables, &t.digits[start+column])
+					addTableEntries(result, &t.tables, &t.digits[start+column], usedLaneCount)
 				}
 			}
 		}
 		if column > 0 && column < spacing {
-			doublePoint(result, 1)
+			doubleLanes(result, 1, usedLaneCount)
 		}
 	}
 }

@@ -74,13 +74,19 @@ func packElement(words *wordVectors, a *element) {
 }
 
 // doublePoint doubles p count times. count must be positive.
-func doublePoint(p *point, count int) {
+func doublePoint(p *point, count int) { doubleLanes(p, count, laneCount) }
+
+// countHalves returns how many halves of four lanes an AVX2 kernel must compute.
+func countHalves(usedLaneCount int) int { return 1 + (usedLaneCount-1)/(laneCount/2) }
+
+// doubleLanes is doublePoint, except that it may leave the lanes from usedLaneCount on unchanged.
+func doubleLanes(p *point, count, usedLaneCount int) {
 	if usesIFMA {
 		doublePointIFMA(p, count)
 		return
 	}
 	for range count {
-		doublePointAVX2(p)
+		doublePointAVX2(p, countHalves(usedLaneCount))
 	}
 }
 
@@ -93,11 +99,12 @@ func addPoint(result, p *point, q *addend) {
 }
 
 // addTableEntries adds to each lane of p the signed entry that its digit selects in its table.
-func addTableEntries(p *point, tables *laneTables, digits *vector) {
+// It may leave the lanes from usedLaneCount on unchanged.
+func addTableEntries(p *point, tables *laneTables, digits *vector, usedLaneCount int) {
 	if usesIFMA {
 		addTableEntriesIFMA(p, tables, digits)
 	} else {
-		addTableEntriesAVX2(p, tables, digits)
+		addTableEntriesAVX2(p, tables, digits, countHalves(usedLaneCount))
 	}
 }
 

@@ -44,7 +44,7 @@ func doublePointIFMA(p *point, count int)
 //go:noescape
 func addPointIFMA(result, p *point, q *addend)
 
-// These convert odd scalars below 2^scalarBits to the digits of smallComb, largeComb and baseComb.
+// These convert odd scalars below 2^scalarBits to the digits of smallComb, largeComb, baseComb and wideBaseComb.
 
 //go:noescape
 func recodeSmallScalars(digits *combDigits, scalars *wordVectors)
@@ -54,6 +54,9 @@ func recodeLargeScalars(digits *combDigits, scalars *wordVectors)
 
 //go:noescape
 func recodeBaseScalars(digits *combDigits, scalars *wordVectors)
+
+//go:noescape
+func recodeWideBaseScalars(digits *combDigits, scalars *wordVectors)
 
 //go:noescape
 func addTableEntriesIFMA(p *point, tables *laneTables, digits *vector)
@@ -83,10 +86,13 @@ func squareElementAVX2(result, a *element)
 func unpackElementAVX2(result *element, words *wordVectors)
 
 //go:noescape
-func doublePointAVX2(p *point)
+func packElementAVX2(words *wordVectors, a *element)
+
+//go:noescape
+func doublePointAVX2(p *point, halfCount int)
 
 //go:noescape
 func addPointAVX2(result, p *point, q *addend)
 
 //go:noescape
-func addTableEntriesAVX2(p *point, tables *laneTables, digits *vector)
+func addTableEntriesAVX2(p *point, tables *laneTables, digits *vector, halfCount int)

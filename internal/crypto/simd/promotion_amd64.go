@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// With AVX2, a key that recurs gets a large table, which saves a third of the point operations of a
+// A key that recurs gets a large table, which saves a third of the point operations of a
 // verification and takes those of ten to build.
 const (
 	// maxLargeTableCount tables of 24 KiB take 96 MiB.
@@ -17,9 +17,6 @@ const (
 	// keys which appear together do not all build their tables at the same time.
 	nominationInterval = 32
 )
-
-// largeTable is the largeComb table of a public key's negation.
-type largeTable [largeEntryCount]tableEntry
 
 // promoter decides which keys have a large table. A clock hand visits one resident for each
 // nomination, and replaces it only if it was unused since the last visit. So when active keys
@@ -79,8 +76,8 @@ func (p *promoter) buildLargeTables(keys []*keyTable, points *pointBuffer) {
 	var built [laneCount]*largeTable
 	var entries [laneCount][]tableEntry
 	for lane := range keys {
-		built[lane] = new(largeTable)
-		entries[lane] = built[lane][:]
+		built[lane] = sharedArena.allocateTable()
+		entries[lane] = built[lane].entries[:]
 	}
 	buildKeyTables(&largeComb, keys, entries[:len(keys)], points)
 	p.mutex.Lock()

@@ -36,8 +36,8 @@ func TestRecurringKeysGetLargeTablesThatGiveTheSameVerdicts(t *testing.T) {
 				t.Fatalf("%d keys, call %d: accepted = %v, expected %v", keyCount, callCount, accepted, expected)
 			}
 		}
-		// One or two signatures split their tables over the lanes, alone and as the last group of a batch.
-		for _, count := range []int{1, 2, laneCount + 1, laneCount + 2} {
+		// One or two signatures split their tables over the lanes, and up to four take half of them, alone and as the last group of a batch.
+		for _, count := range []int{1, 2, 3, 4, 5, laneCount + 1, laneCount + 2, laneCount + 4} {
 			for start := range len(items) - count {
 				if Accept(items[start:start+count], accepted); !slices.Equal(accepted[:count], expected[start:start+count]) {
 					t.Fatalf("%d keys, %d items from %d: accepted = %v, expected %v", keyCount, count, start, accepted[:count], expected[start:start+count])

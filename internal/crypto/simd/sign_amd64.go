@@ -62,7 +62,7 @@ func (b *nonceBatch) refill() {
 			scalars.setLane(lane, makeOdd(decodeUint256(encoding[:])))
 		}
 		term.setScalars(&scalars)
-		sumTerms(&points[group], term)
+		sumTerms(&points[group], laneCount, term)
 	}
 	normalizePoints(points[:maxGroupCount], invertNonzeroElement)
 	for group := range b.commitments {

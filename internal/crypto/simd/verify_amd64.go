@@ -37,6 +37,7 @@ type laneItem struct {
 	// index is the item's position in its chunk.
 	index      int
 	smallTable *tableEntry
+	// largeTable keeps its entries from being reused while the workspace reads them.
 	largeTable *largeTable
 }
 
@@ -61,8 +62,8 @@ func (w *workspace) assignLanes(items []Item) []laneItem {
 			continue
 		}
 		lane := laneItem{index: i, smallTable: &table.entries[0]}
-		// With IFMA, the cache misses and page faults of large tables cost more than the saved point operations.
-		if !usesIFMA {
+		// With IFMA, large tables are worth their memory only in a call that splits its signatures over the lanes.
+		if !usesIFMA || len(items) <= maxSplitCount {
 			lane.largeTable = sharedPromoter.recordUse(table, w.points)
 		}
 		if lanes = append(lanes, lane); lane.largeTable != nil {
@@ -96,14 +97,18 @@ func (w *workspace) computeCommitments(result *point, items []Item, group []lane
 	key.comb, key.tables = &largeComb, base.tables
 	if slices.ContainsFunc(group, func(lane laneItem) bool { return lane.largeTable == nil }) {
 		key.comb = &smallComb
-	} else if len(group) <= maxSplitCount {
-		base.comb = &largeComb
+	}
+	isSplit := key.comb == &largeComb && len(group) <= maxSplitCount
+	if !isSplit {
+		if wideTables := sharedWideBase.recordUse(); wideTables != nil {
+			base.comb, base.tables = &wideBaseComb, *wideTables
+		}
 	}
 	var groupItems [laneCount]Item
 	for i, lane := range group {
 		groupItems[i], key.tables[i] = items[lane.index], lane.smallTable
 		if key.comb == &largeComb {
-			key.tables[i] = &lane.largeTable[0]
+			key.tables[i] = &lane.largeTable.entries[0]
 		}
 	}
 	var digests [2]wordVectors
@@ -115,10 +120,10 @@ func (w *workspace) computeCommitments(result *point, items []Item, group []lane
 	}
 	key.setScalars(&challenges)
 	base.setScalars(&responses)
-	if base.comb == &largeComb {
+	if isSplit {
 		sumSplitTerms(result, key, base)
 	} else {
-		sumTerms(result, key, base)
+		sumTerms(result, len(group), key, base)
 	}
 }
 

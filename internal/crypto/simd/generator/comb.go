@@ -12,9 +12,10 @@ import (
 type comb struct{ toothCount, blockCount, spacing int }
 
 var (
-	smallComb = comb{toothCount: 6, blockCount: 1, spacing: 43}
-	largeComb = comb{toothCount: 8, blockCount: 2, spacing: 16}
-	baseComb  = comb{toothCount: 12, blockCount: 2, spacing: 11}
+	smallComb    = comb{toothCount: 6, blockCount: 1, spacing: 43}
+	largeComb    = comb{toothCount: 8, blockCount: 2, spacing: 16}
+	baseComb     = comb{toothCount: 12, blockCount: 2, spacing: 11}
+	wideBaseComb = comb{toothCount: 16, blockCount: 1, spacing: 16}
 )
 
 const (
@@ -38,19 +39,21 @@ func (c comb) generateRecodingKernel(name string) {
 func (c comb) recodeBlock(digits, scalars Mem, block int) {
 	// An odd k below 2^n is the sum of (2b[i] - 1) 2^i over the n bits b of k/2 + 2^(n-1).
 	extractTooth := func(tooth int) VecVirtual {
-		return extractHalfBits(loadHalfElement(scalars), 1+(block*c.toothCount+tooth)*c.spacing)
+		return extractHalfBits(loadHalfWords(scalars), 1+(block*c.toothCount+tooth)*c.spacing)
 	}
 	signs := extractTooth(c.toothCount - 1)
 	if block == c.blockCount-1 {
 		VPOR(getHalfConstant(1<<(c.spacing-1)), signs, signs)
 	}
-	teeth := make([]VecVirtual, c.toothCount-1)
+	teeth, stack := make([]Op, c.toothCount-1), allocateElements(2)[0]
 	for i := range teeth {
-		teeth[i] = applyLogic(VPXOR, signs, extractTooth(i))
+		teeth[i] = stack.Offset(i * halfSize)
+		VMOVDQU(applyLogic(VPXOR, signs, extractTooth(i)), teeth[i])
 	}
 	bit, offset, loop := loadHalf(getHalfConstant(1), 0), GP64(), fmt.Sprint("block", block)
-	selectIfClear := func(value VecVirtual, constant uint64) VecVirtual {
-		return applyLogic(VPAND, getHalfConstant(constant), applyToHalf(VPCMPEQQ, bit, applyLogic(VPANDN, bit, value)))
+	zero := loadHalf(getHalfConstant(0), 0)
+	selectIfClear := func(value Op, constant uint64) VecVirtual {
+		return applyLogic(VPAND, getHalfConstant(constant), applyToHalf(VPCMPEQQ, zero, applyLogic(VPAND, value, bit)))
 	}
 	MOVQ(U32(0), offset)
 	Label(loop)
@@ -96,19 +99,9 @@ func gatherElement(getAddress func(lane int) Mem) element {
 	return unpackElement(words)
 }
 
-func (f field[E]) addTableEntries(p, tables, digits Mem, gather func(getAddress func(lane int) Mem) E, applySign func(E) E) {
-	// gatherAt computes each lane's address once, however often gather asks for it.
-	gatherAt := func(computeAddress func(lane int) Mem) E {
-		addresses := map[int]Mem{}
-		return gather(func(lane int) Mem {
-			if _, ok := addresses[lane]; !ok {
-				addresses[lane] = computeAddress(lane)
-			}
-			return addresses[lane]
-		})
-	}
-	gatherSigned := func(flip U8) E {
-		return gatherAt(func(lane int) Mem {
+func addTableEntries(p, tables, digits Mem) {
+	gatherSigned := func(flip U8) element {
+		return gatherElement(func(lane int) Mem {
 			offset, entry := GP64(), loadEntryAddress(tables, digits, lane)
 			MOVL(digits.Offset(8*lane+4), offset.As32())
 			if flip != 0 {
@@ -118,14 +111,21 @@ func (f field[E]) addTableEntries(p, tables, digits Mem, gather func(getAddress 
 			return entry
 		})
 	}
-	f.addPoint(newPoint(p), newPoint(p), addend[E]{
-		loadYPlusX:  func() E { return gatherSigned(0) },
-		loadYMinusX: func() E { return gatherSigned(packedSize) },
-		loadT2D: func() E {
-			return gatherAt(func(lane int) Mem { return loadEntryAddress(tables, digits, lane).Offset(2 * packedSize) })
+	ifmaField.addPoint(newPoint(p), newPoint(p), addend[element]{
+		loadYPlusX:  func() element { return gatherSigned(0) },
+		loadYMinusX: func() element { return gatherSigned(packedSize) },
+		loadT2D: func() element {
+			return gatherElement(func(lane int) Mem { return loadEntryAddress(tables, digits, lane).Offset(2 * packedSize) })
 		},
-		scaleZ:    keepElement[E],
-		applySign: applySign,
+		scaleZ: keepElement[element],
+		applySign: func(a element) element {
+			isNegated := K()
+			VPTESTMQ_BCST(getConstant(negativeDigit), loadVector(digits, 0), isNegated)
+			for _, limb := range a {
+				VPSUBQ(limb, createZeroVector(), isNegated, limb)
+			}
+			return a
+		},
 	})
 }
 
@@ -133,15 +133,9 @@ func generateCombKernels() {
 	smallComb.generateRecodingKernel("recodeSmallScalars")
 	largeComb.generateRecodingKernel("recodeLargeScalars")
 	baseComb.generateRecodingKernel("recodeBaseScalars")
+	wideBaseComb.generateRecodingKernel("recodeWideBaseScalars")
 	generateKernel("addTableEntriesIFMA", "p, tables, digits", func(arguments ...Mem) {
-		ifmaField.addTableEntries(arguments[0], arguments[1], arguments[2], gatherElement, func(a element) element {
-			isNegated := K()
-			VPTESTMQ_BCST(getConstant(negativeDigit), loadVector(arguments[2], 0), isNegated)
-			for _, limb := range a {
-				VPSUBQ(limb, createZeroVector(), isNegated, limb)
-			}
-			return a
-		})
+		addTableEntries(arguments[0], arguments[1], arguments[2])
 	})
 	generateKernel("prefetchTableEntries", "tables, digits", func(arguments ...Mem) {
 		for lane := range laneCount {

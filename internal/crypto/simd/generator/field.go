@@ -25,8 +25,10 @@ const (
 // field emits the operations of one instruction set, whose elements have type E. The functions of
 // this file give their contracts.
 type field[E any] struct {
-	load                         func(source Mem) E
-	store                        func(target Mem, a E)
+	load  func(source Mem) E
+	store func(target Mem, a E)
+	// spill frees the registers of a until the returned function is called.
+	spill                        func(a E) func() E
 	reduce, addBias, square      func(a E) E
 	add, subtractLimbs, multiply func(a, b E) E
 }
@@ -40,7 +42,7 @@ func (f field[E]) multiplyStored(a, b Mem) E { return f.multiply(f.load(a), f.lo
 type element [limbCount]VecVirtual
 
 var ifmaField = field[element]{
-	load: loadElement, store: storeElement, reduce: reduceElement, addBias: addBias, square: squareElement,
+	load: loadElement, store: storeElement, spill: spillElement, reduce: reduceElement, addBias: addBias, square: squareElement,
 	add: addElements, subtractLimbs: subtractLimbs, multiply: multiplyElements,
 }
 
@@ -59,6 +61,12 @@ func storeElement(target Mem, a element) {
 	for i, limb := range a {
 		VMOVDQU64(limb, target.Offset(i*vectorSize))
 	}
+}
+
+func spillElement(a element) func() element {
+	target := allocateElements(1)[0]
+	storeElement(target, a)
+	return func() element { return loadElement(target) }
 }
 
 func addElements(a, b element) element {
@@ -222,10 +230,9 @@ func loadWords(source Mem) []VecVirtual {
 	return []VecVirtual{loadVector(source, 0), loadVector(source, 1), loadVector(source, 2), loadVector(source, 3)}
 }
 
-func generateBinaryKernels[E any](suffix string, generate func(name, parameters string, body func(...Mem)), newField func() field[E]) {
+func generateBinaryKernels[E any](suffix string, generate func(name, parameters string, body func(field[E], ...Mem))) {
 	for i, name := range []string{"addElements", "subtractElements", "multiplyElements"} {
-		generate(name+suffix, "result, a, b", func(arguments ...Mem) {
-			f := newField()
+		generate(name+suffix, "result, a, b", func(f field[E], arguments ...Mem) {
 			compute := []func(a, b E) E{f.add, f.subtract, f.multiply}[i]
 			f.storeReduced(arguments[0], compute(f.load(arguments[1]), f.load(arguments[2])))
 		})
@@ -233,7 +240,9 @@ func generateBinaryKernels[E any](suffix string, generate func(name, parameters 
 }
 
 func generateFieldKernels() {
-	generateBinaryKernels("IFMA", generateKernel, func() field[element] { return ifmaField })
+	generateBinaryKernels("IFMA", func(name, parameters string, body func(field[element], ...Mem)) {
+		generateKernel(name, parameters, func(arguments ...Mem) { body(ifmaField, arguments...) })
+	})
 	generateKernel("squareElementIFMA", "result, a, count", func(arguments ...Mem) {
 		a := loadElement(arguments[1])
 		Label("loop")

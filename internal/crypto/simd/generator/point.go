@@ -16,21 +16,20 @@ func newPoint(base Mem) point {
 	return point{elements[0], elements[1], elements[2], elements[3]}
 }
 
-func (f field[E]) doublePoint(p point, temporary []Mem) {
-	x, y, sum, z := temporary[0], temporary[1], temporary[2], temporary[3]
+func (f field[E]) doublePoint(p point) {
 	wideX := f.multiplyStored(p.e, p.f)
-	f.storeReduced(x, wideX)
+	x := f.spill(f.reduce(wideX))
 	wideY := f.multiplyStored(p.g, p.h)
-	f.storeReduced(y, wideY)
-	f.storeReduced(sum, f.add(wideX, wideY))
-	f.storeReduced(z, f.multiplyStored(p.f, p.g))
+	y := f.spill(f.reduce(wideY))
+	sum := f.spill(f.reduce(f.add(wideX, wideY)))
+	z := f.spill(f.reduce(f.multiplyStored(p.f, p.g)))
 
-	xx, yy := f.square(f.load(x)), f.square(f.load(y))
+	xx, yy := f.square(x()), f.square(y())
 	h, g := f.add(yy, xx), f.subtract(yy, xx)
 	f.storeReduced(p.h, h)
 	f.storeReduced(p.g, g)
-	f.storeReduced(p.e, f.subtract(f.square(f.load(sum)), h))
-	zz := f.square(f.load(z))
+	f.storeReduced(p.e, f.subtract(f.square(sum()), h))
+	zz := f.square(z())
 	// G holds one bias, so F = 2ZZ - G needs two. No limb exceeds 2^63 + 2^61.1.
 	f.storeReduced(p.f, f.subtractLimbs(f.addBias(f.addBias(f.add(zz, zz))), g))
 }
@@ -48,21 +47,19 @@ type addend[E any] struct {
 func keepElement[E any](a E) E { return a }
 
 func (f field[E]) addPoint(result, p point, q addend[E]) {
-	temporary := allocateElements(4)
-	difference, sum, t, z := temporary[0], temporary[1], temporary[2], temporary[3]
 	x, y := f.multiplyStored(p.e, p.f), f.multiplyStored(p.g, p.h)
-	f.storeReduced(difference, f.subtract(y, x))
-	f.storeReduced(sum, f.add(y, x))
-	f.storeReduced(t, f.multiplyStored(p.e, p.h))
-	f.store(z, q.scaleZ(f.multiplyStored(p.f, p.g)))
+	difference := f.spill(f.reduce(f.subtract(y, x)))
+	sum := f.spill(f.reduce(f.add(y, x)))
+	t := f.spill(f.reduce(f.multiplyStored(p.e, p.h)))
+	z := f.spill(q.scaleZ(f.multiplyStored(p.f, p.g)))
 
-	a := f.multiply(q.loadYMinusX(), f.load(difference))
-	b := f.multiply(q.loadYPlusX(), f.load(sum))
+	a := f.multiply(q.loadYMinusX(), difference())
+	b := f.multiply(q.loadYPlusX(), sum())
 	f.storeReduced(result.e, f.subtract(b, a))
 	f.storeReduced(result.h, f.add(b, a))
 
-	c := q.applySign(f.multiply(q.loadT2D(), f.load(t)))
-	wideZ := f.load(z)
+	c := q.applySign(f.multiply(q.loadT2D(), t()))
+	wideZ := z()
 	d := f.addBias(f.add(wideZ, wideZ))
 	f.storeReduced(result.f, f.subtractLimbs(d, c))
 	f.storeReduced(result.g, f.add(d, c))
@@ -81,9 +78,9 @@ func (f field[E]) addStoredAddend(result, p, stored Mem) {
 
 func generatePointKernels() {
 	generateKernel("doublePointIFMA", "p, count", func(arguments ...Mem) {
-		p, temporary := newPoint(arguments[0]), allocateElements(4)
+		p := newPoint(arguments[0])
 		Label("loop")
-		ifmaField.doublePoint(p, temporary)
+		ifmaField.doublePoint(p)
 		DECQ(arguments[1].Base)
 		JNZ(LabelRef("loop"))
 	})
