@@ -8,6 +8,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
-| Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. |
+| Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. The likely cause, [doubled timeouts](decisions/writer-connections.md), is fixed; 20 simulated seeds of this case show no stall since. |
 | Moves | The controller may still wait without end for a spare whose `object_store` is wrong, or whose disk fills during the copy. |
 | Proxy | A cursor's check and its read are two requests, so a resume from a bare position could miss a restore between them. |

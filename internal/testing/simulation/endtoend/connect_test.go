@@ -59,7 +59,6 @@ func TestCancelledMovesFromCutOffNodesDelayAppendsOnlyBriefly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		synctest.Test(t, func(t *testing.T) {
 			c, random := startClusterWith(t, nodeCount+1, func(*node.Config) {}), rand.New(rand.NewPCG(seed, 0))
-			controller := &operator.Operator{Client: c.administrator, Country: country}
 			recorder, startTime := c.recordLatencies(byte(seed), 2, 200*time.Millisecond), time.Now()
 			for range 5 {
 				time.Sleep(time.Second)
@@ -67,14 +66,46 @@ func TestCancelledMovesFromCutOffNodesDelayAppendsOnlyBriefly(t *testing.T) {
 				c.logger.Info("fault: dropped outgoing packets", "node", source.name)
 				faultCtx, endFault := context.WithTimeout(t.Context(), 3*time.Second)
 				limitLinksFrom(faultCtx, source, slices.Clone(c.processes), cutBytesPerSecond)
-				moveCtx, cancel := context.WithTimeout(t.Context(), time.Duration(random.Int64N(int64(3*time.Second))))
-				_ = controller.MoveReplica(moveCtx, operator.Move{Shard: shard, From: source.name}) // It ends at any of its steps.
-				cancel()
-				testutil.RequireNoError(t, controller.CancelMove(t.Context(), shard))
+				c.startAndCancelMove(source, random)
 				<-faultCtx.Done()
 				endFault()
 			}
 			recorder.requireLatencyBelow(fmt.Sprint("of seed ", seed), startTime, 1500*time.Millisecond)
 		})
+	}
+}
+
+func TestCancelledMoveBesideADeadNodeDelaysAppendsOnlyBriefly(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, random := startClusterWith(t, nodeCount+1, func(*node.Config) {}), rand.New(rand.NewPCG(seed, 0))
+				_, lateClient := c.startClient("late writer", c.grantNewKey(entry.PermissionAppend))
+				recorder, startTime := c.recordLatencies(byte(seed), 2, 200*time.Millisecond), time.Now()
+				time.Sleep(time.Second)
+				source := c.waitForLeader()
+				c.nodes[random.IntN(len(c.nodes))].kill()
+				for range 3 {
+					c.startAndCancelMove(source, random)
+					time.Sleep(time.Second)
+					if duration := c.measureFirstReceipt(lateClient); duration > time.Second {
+						t.Errorf("the first receipt of a new Writer took %s, expected at most 1s", duration)
+					}
+				}
+				recorder.requireLatencyBelow("from the start on", startTime, 1500*time.Millisecond)
+			})
+		})
+	}
+}
+
+// startAndCancelMove cancels a move of the shard from source after 1 ms to 2 s, unless it has ended by then.
+func (c *cluster) startAndCancelMove(source *process, random *rand.Rand) {
+	controller := &operator.Operator{Client: c.administrator, Country: country}
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Millisecond<<random.IntN(12))
+	defer cancel()
+	c.logger.Info("fault: cancelled move", "error", controller.MoveReplica(ctx, operator.Move{Shard: shard, From: source.name}))
+	// A move cannot be cancelled once the new replica votes and another is down.
+	if err := controller.CancelMove(c.t.Context(), shard); entry.GetCode(err) != entry.CodeUnsafeChange {
+		testutil.RequireNoError(c.t, err)
 	}
 }
