@@ -17,6 +17,8 @@ const (
 	pingTimeout            = 200 * time.Millisecond
 	maxTransferDelay       = 500 * time.Millisecond
 	transferBytesPerSecond = 1 << 20
+	// maxPingInterval bounds how late a waiting Writer learns that its replica is slow.
+	maxPingInterval = 250 * time.Millisecond
 	// failureTimeout is how long a Writer stays with a replica that fails every attempt.
 	failureTimeout = 200 * time.Millisecond
 	// resultTimeout is how long a receipt may take from a replica that does not report itself as slow.
@@ -245,7 +247,7 @@ func (w *Writer) checkConnection(now time.Time) {
 		w.markStalled(connection, stallResult, now)
 	case isWaiting && hasExpired(connection.pingTime, pingTimeout+transferDelay):
 		w.markStalled(connection, stallPing, now)
-	case isWaiting && connection.pingTime.IsZero() && silence >= stallTimeout/2 && now.Sub(connection.pongTime) >= silence/2:
+	case isWaiting && connection.pingTime.IsZero() && silence >= stallTimeout/2 && now.Sub(connection.pongTime) >= min(silence/2, maxPingInterval):
 		connection.pingTime = now
 		// A failed write closes the connection.
 		go func() {
