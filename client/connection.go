@@ -143,6 +143,7 @@ func (w *Writer) useConnection(connection *appendConnection) {
 		w.connection.Close()
 	}
 	w.connection, w.selector.nodeName = connection, connection.nodeName
+	w.pipeline.window.credit = initialCredit
 	w.goroutines.Go(func() { w.receiveResponses(connection) })
 }
 

@@ -152,7 +152,7 @@ func (p *pipeline) listWaitingTargets() (targets []uint64) {
 	return targets
 }
 
-func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= int(p.window.size) }
+func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= p.window.getLimit() }
 
 // startSession replaces the session. There must be no numbered entries.
 func (p *pipeline) startSession(next *session) {

@@ -138,6 +138,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	if connection.stall == stallResult && w.pipeline.getOldestAttemptAge(now) < resultTimeout {
 		w.endStall(connection)
 	}
+	w.pipeline.window.setCredit(response)
 	connection.isSlow = response.GetIsSlow()
 	// Each timely receipt allows one move from a slow replica even to one that has failed.
 	mayReturn := connection.isSlow && w.selector.failureCount == 0

@@ -1,8 +1,16 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
 
 const (
+	// initialCredit applies to a connection until its first response.
+	initialCredit = 256
 	// restartWindow applies after a failure other than overload. It doubles in each round trip.
 	restartWindow = 16
 	// overloadWindowGrowth is the growth for each saved entry after overload.
@@ -23,6 +31,15 @@ type window struct {
 	isOverloaded bool
 	// latency and minLatency are the latest and the least duration of a saved attempt.
 	latency, minLatency time.Duration
+	// credit is the node's limit on the entries in flight, or 0 if it sets none.
+	credit int
+}
+
+func (w *window) getLimit() int { return min(int(w.size), cmp.Or(w.credit, math.MaxInt)) }
+
+// setCredit follows the credit of response, after its results have been observed.
+func (w *window) setCredit(response *api.AppendResponse) {
+	w.credit = int(min(float64(response.GetCreditEntries())+float64(response.GetCreditEntriesPerSecond())*w.minLatency.Seconds(), math.MaxInt32))
 }
 
 func (w *window) isCongested() bool { return w.latency-w.minLatency > congestionDelay }

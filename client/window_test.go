@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
 func TestWindowGrowsAgainAfterTheLatencyHasRisen(t *testing.T) {
@@ -14,5 +16,15 @@ func TestWindowGrowsAgainAfterTheLatencyHasRisen(t *testing.T) {
 	}
 	if w.size < restartWindow {
 		t.Fatalf("size is %.1f at a constant latency, expected at least %d", w.size, restartWindow)
+	}
+}
+
+func TestWindowFollowsTheCreditOfEachResponse(t *testing.T) {
+	w := window{size: DefaultMaxPendingEntries, minLatency: 100 * time.Millisecond}
+	if w.setCredit(&api.AppendResponse{CreditEntries: 20, CreditEntriesPerSecond: 500}); w.getLimit() != 70 {
+		t.Errorf("the limit is %d, expected 70", w.getLimit())
+	}
+	if w.setCredit(&api.AppendResponse{}); w.getLimit() != DefaultMaxPendingEntries {
+		t.Errorf("the limit without a credit is %d, expected %d", w.getLimit(), DefaultMaxPendingEntries)
 	}
 }

@@ -167,9 +167,20 @@ func (app *application) printStatuses(statuses []operator.ShardStatus) int {
 		app.printText("\n%s: %s\n  What to do: %s", problem.Code, problem.Message, problem.Remedy)
 	}
 	for _, status := range statuses {
+		if status.Overload != nil {
+			app.printOverload(status)
+		}
 		if status.Upgrade != nil {
 			app.printFeatureLevel(*status.Upgrade, maxClientsInStatus)
 		}
 	}
 	return len(problems)
+}
+
+func (app *application) printOverload(status operator.ShardStatus) {
+	const maxGrantCount = 5
+	app.printText("\n%s is overloaded: backlogs wait at %s. Its largest users:", status.Shard, strings.Join(status.Overload.Nodes, ", "))
+	for _, load := range status.Overload.Grants[:min(len(status.Overload.Grants), maxGrantCount)] {
+		app.printText("  grant %d %q: %d events/s", load.Grant, load.Subject, load.EventsPerSecond)
+	}
 }

@@ -342,8 +342,10 @@ type ShardStatus struct {
 	// The number of records that this replica has still to read for unlisted spellings of keys.
 	UnscannedCount uint64 `protobuf:"varint,90,opt,name=unscanned_count,json=unscannedCount,proto3" json:"unscanned_count,omitempty"`
 	// Whether this replica has segments in an object store, evicted or not.
-	HasObjects    bool          `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
-	AppendStages  *AppendStages `protobuf:"bytes,100,opt,name=append_stages,json=appendStages,proto3" json:"append_stages,omitempty"`
+	HasObjects   bool          `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
+	AppendStages *AppendStages `protobuf:"bytes,100,opt,name=append_stages,json=appendStages,proto3" json:"append_stages,omitempty"`
+	// Set if appends waited for this replica's window during most of the last second.
+	Overload      *Overload `protobuf:"bytes,110,opt,name=overload,proto3" json:"overload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,118 @@ func (x *ShardStatus) GetAppendStages() *AppendStages {
 	return nil
 }
 
+func (x *ShardStatus) GetOverload() *Overload {
+	if x != nil {
+		return x.Overload
+	}
+	return nil
+}
+
+type Overload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The grants of which the replica admitted the most in that second, in descending order.
+	Grants        []*GrantLoad `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overload) Reset() {
+	*x = Overload{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overload) ProtoMessage() {}
+
+func (x *Overload) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overload.ProtoReflect.Descriptor instead.
+func (*Overload) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Overload) GetGrants() []*GrantLoad {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+type GrantLoad struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Grant           uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Subject         string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	EventsPerSecond uint64                 `protobuf:"varint,3,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GrantLoad) Reset() {
+	*x = GrantLoad{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantLoad) ProtoMessage() {}
+
+func (x *GrantLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantLoad.ProtoReflect.Descriptor instead.
+func (*GrantLoad) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GrantLoad) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *GrantLoad) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *GrantLoad) GetEventsPerSecond() uint64 {
+	if x != nil {
+		return x.EventsPerSecond
+	}
+	return 0
+}
+
 // AppendStages sums the time of the entries that a replica has admitted and saved since its start.
 // One random entry of each batch stands for the batch.
 type AppendStages struct {
@@ -531,7 +645,7 @@ type AppendStages struct {
 
 func (x *AppendStages) Reset() {
 	*x = AppendStages{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +657,7 @@ func (x *AppendStages) String() string {
 func (*AppendStages) ProtoMessage() {}
 
 func (x *AppendStages) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +670,7 @@ func (x *AppendStages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStages.ProtoReflect.Descriptor instead.
 func (*AppendStages) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendStages) GetEntryCount() uint64 {
@@ -583,7 +697,7 @@ type AppendStage struct {
 
 func (x *AppendStage) Reset() {
 	*x = AppendStage{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +709,7 @@ func (x *AppendStage) String() string {
 func (*AppendStage) ProtoMessage() {}
 
 func (x *AppendStage) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +722,7 @@ func (x *AppendStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStage.ProtoReflect.Descriptor instead.
 func (*AppendStage) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendStage) GetName() string {
@@ -638,7 +752,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +764,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +777,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -701,7 +815,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +827,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +840,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Problem) GetCode() string {
@@ -762,7 +876,7 @@ type CompareChainHashRequest struct {
 
 func (x *CompareChainHashRequest) Reset() {
 	*x = CompareChainHashRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +888,7 @@ func (x *CompareChainHashRequest) String() string {
 func (*CompareChainHashRequest) ProtoMessage() {}
 
 func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +901,7 @@ func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashRequest.ProtoReflect.Descriptor instead.
 func (*CompareChainHashRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompareChainHashRequest) GetShard() string {
@@ -820,7 +934,7 @@ type CompareChainHashResponse struct {
 
 func (x *CompareChainHashResponse) Reset() {
 	*x = CompareChainHashResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +946,7 @@ func (x *CompareChainHashResponse) String() string {
 func (*CompareChainHashResponse) ProtoMessage() {}
 
 func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +959,7 @@ func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashResponse.ProtoReflect.Descriptor instead.
 func (*CompareChainHashResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompareChainHashResponse) GetIsEqual() bool {
@@ -866,7 +980,7 @@ type CreateCheckpointRequest struct {
 
 func (x *CreateCheckpointRequest) Reset() {
 	*x = CreateCheckpointRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +992,7 @@ func (x *CreateCheckpointRequest) String() string {
 func (*CreateCheckpointRequest) ProtoMessage() {}
 
 func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1005,7 @@ func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateCheckpointRequest) GetShard() string {
@@ -918,7 +1032,7 @@ type CreateCheckpointResponse struct {
 
 func (x *CreateCheckpointResponse) Reset() {
 	*x = CreateCheckpointResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1044,7 @@ func (x *CreateCheckpointResponse) String() string {
 func (*CreateCheckpointResponse) ProtoMessage() {}
 
 func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1057,7 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateCheckpointResponse) GetPosition() uint64 {
@@ -971,7 +1085,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1097,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1110,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompactRequest) GetShard() string {
@@ -1022,7 +1136,7 @@ type CompactResponse struct {
 
 func (x *CompactResponse) Reset() {
 	*x = CompactResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1148,7 @@ func (x *CompactResponse) String() string {
 func (*CompactResponse) ProtoMessage() {}
 
 func (x *CompactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1161,7 @@ func (x *CompactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
 func (*CompactResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompactResponse) GetCompactedPosition() uint64 {
@@ -1073,7 +1187,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1199,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1212,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -1140,7 +1254,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1266,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1279,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -1195,7 +1309,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1321,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1334,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryPlan) GetPosition() uint64 {
@@ -1255,7 +1369,7 @@ type PlanRecoveryRequest struct {
 
 func (x *PlanRecoveryRequest) Reset() {
 	*x = PlanRecoveryRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1381,7 @@ func (x *PlanRecoveryRequest) String() string {
 func (*PlanRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1394,7 @@ func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanRecoveryRequest) GetRecovery() *RecoverRequest {
@@ -1311,7 +1425,7 @@ type PlanRecoveryResponse struct {
 
 func (x *PlanRecoveryResponse) Reset() {
 	*x = PlanRecoveryResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1437,7 @@ func (x *PlanRecoveryResponse) String() string {
 func (*PlanRecoveryResponse) ProtoMessage() {}
 
 func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1450,7 @@ func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanRecoveryResponse) GetPlan() *RecoveryPlan {
@@ -1378,7 +1492,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1504,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1517,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1430,7 +1544,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1556,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1569,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1476,7 +1590,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1602,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1615,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1527,7 +1641,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1653,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1666,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1575,7 +1689,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1701,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1714,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1636,7 +1750,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1762,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1775,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1709,7 +1823,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\x92\x06\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xc5\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1733,8 +1847,15 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x0funscanned_count\x18Z \x01(\x04R\x0eunscannedCount\x12\x1f\n" +
 	"\vhas_objects\x18- \x01(\bR\n" +
 	"hasObjects\x12>\n" +
-	"\rappend_stages\x18d \x01(\v2\x19.chainlog.v1.AppendStagesR\fappendStagesB\x14\n" +
-	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\"a\n" +
+	"\rappend_stages\x18d \x01(\v2\x19.chainlog.v1.AppendStagesR\fappendStages\x121\n" +
+	"\boverload\x18n \x01(\v2\x15.chainlog.v1.OverloadR\boverloadB\x14\n" +
+	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\":\n" +
+	"\bOverload\x12.\n" +
+	"\x06grants\x18\x01 \x03(\v2\x16.chainlog.v1.GrantLoadR\x06grants\"g\n" +
+	"\tGrantLoad\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12*\n" +
+	"\x11events_per_second\x18\x03 \x01(\x04R\x0feventsPerSecond\"a\n" +
 	"\fAppendStages\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x120\n" +
@@ -1832,68 +1953,72 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
 	(*OutdatedClient)(nil),             // 2: chainlog.v1.OutdatedClient
 	(*ShardStatus)(nil),                // 3: chainlog.v1.ShardStatus
-	(*AppendStages)(nil),               // 4: chainlog.v1.AppendStages
-	(*AppendStage)(nil),                // 5: chainlog.v1.AppendStage
-	(*ReplicaStatus)(nil),              // 6: chainlog.v1.ReplicaStatus
-	(*Problem)(nil),                    // 7: chainlog.v1.Problem
-	(*CompareChainHashRequest)(nil),    // 8: chainlog.v1.CompareChainHashRequest
-	(*CompareChainHashResponse)(nil),   // 9: chainlog.v1.CompareChainHashResponse
-	(*CreateCheckpointRequest)(nil),    // 10: chainlog.v1.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil),   // 11: chainlog.v1.CreateCheckpointResponse
-	(*CompactRequest)(nil),             // 12: chainlog.v1.CompactRequest
-	(*CompactResponse)(nil),            // 13: chainlog.v1.CompactResponse
-	(*RecoverRequest)(nil),             // 14: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 15: chainlog.v1.RecoverResponse
-	(*RecoveryPlan)(nil),               // 16: chainlog.v1.RecoveryPlan
-	(*PlanRecoveryRequest)(nil),        // 17: chainlog.v1.PlanRecoveryRequest
-	(*PlanRecoveryResponse)(nil),       // 18: chainlog.v1.PlanRecoveryResponse
-	(*TakeOverStoreRequest)(nil),       // 19: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 20: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 21: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 22: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 23: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 24: chainlog.v1.ListLiveGrantsResponse
+	(*Overload)(nil),                   // 4: chainlog.v1.Overload
+	(*GrantLoad)(nil),                  // 5: chainlog.v1.GrantLoad
+	(*AppendStages)(nil),               // 6: chainlog.v1.AppendStages
+	(*AppendStage)(nil),                // 7: chainlog.v1.AppendStage
+	(*ReplicaStatus)(nil),              // 8: chainlog.v1.ReplicaStatus
+	(*Problem)(nil),                    // 9: chainlog.v1.Problem
+	(*CompareChainHashRequest)(nil),    // 10: chainlog.v1.CompareChainHashRequest
+	(*CompareChainHashResponse)(nil),   // 11: chainlog.v1.CompareChainHashResponse
+	(*CreateCheckpointRequest)(nil),    // 12: chainlog.v1.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil),   // 13: chainlog.v1.CreateCheckpointResponse
+	(*CompactRequest)(nil),             // 14: chainlog.v1.CompactRequest
+	(*CompactResponse)(nil),            // 15: chainlog.v1.CompactResponse
+	(*RecoverRequest)(nil),             // 16: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 17: chainlog.v1.RecoverResponse
+	(*RecoveryPlan)(nil),               // 18: chainlog.v1.RecoveryPlan
+	(*PlanRecoveryRequest)(nil),        // 19: chainlog.v1.PlanRecoveryRequest
+	(*PlanRecoveryResponse)(nil),       // 20: chainlog.v1.PlanRecoveryResponse
+	(*TakeOverStoreRequest)(nil),       // 21: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 22: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 23: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 24: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 25: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 26: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
-	7,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
+	9,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
 	2,  // 2: chainlog.v1.GetStatusResponse.outdated_clients:type_name -> chainlog.v1.OutdatedClient
-	6,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
-	7,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
-	4,  // 5: chainlog.v1.ShardStatus.append_stages:type_name -> chainlog.v1.AppendStages
-	5,  // 6: chainlog.v1.AppendStages.stages:type_name -> chainlog.v1.AppendStage
-	16, // 7: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	14, // 8: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
-	16, // 9: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	0,  // 10: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	8,  // 11: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
-	10, // 12: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	12, // 13: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	14, // 14: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	17, // 15: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
-	23, // 16: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	19, // 17: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	21, // 18: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 19: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	9,  // 20: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	11, // 21: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	13, // 22: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	15, // 23: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	18, // 24: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
-	24, // 25: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	20, // 26: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	22, // 27: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
+	9,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
+	6,  // 5: chainlog.v1.ShardStatus.append_stages:type_name -> chainlog.v1.AppendStages
+	4,  // 6: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
+	5,  // 7: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
+	7,  // 8: chainlog.v1.AppendStages.stages:type_name -> chainlog.v1.AppendStage
+	18, // 9: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	16, // 10: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
+	18, // 11: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	0,  // 12: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
+	10, // 13: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	12, // 14: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	14, // 15: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	16, // 16: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	19, // 17: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
+	25, // 18: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	21, // 19: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	23, // 20: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 21: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	11, // 22: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	13, // 23: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	15, // 24: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	17, // 25: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	20, // 26: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	26, // 27: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	22, // 28: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	24, // 29: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_admin_proto_init() }
@@ -1902,14 +2027,14 @@ func file_chainlog_v1_admin_proto_init() {
 		return
 	}
 	file_chainlog_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

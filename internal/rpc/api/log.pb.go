@@ -391,9 +391,14 @@ type AppendResponse struct {
 	Proof *ReceiptProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// This replica trails the majority. The client should send its unanswered and its
 	// later entries to move_to at once. Also set over Connect, and in the answer to a ping.
-	IsSlow        bool `protobuf:"varint,80,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSlow bool `protobuf:"varint,80,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// The writer's credit. It should have at most credit_entries + credit_entries_per_second * T entries
+	// unanswered, where T is the duration of its fastest receipt. Further entries only wait in the node,
+	// which refuses them after a second. A credit_entries of 0 sets no limit.
+	CreditEntries          uint32 `protobuf:"varint,90,opt,name=credit_entries,json=creditEntries,proto3" json:"credit_entries,omitempty"`
+	CreditEntriesPerSecond uint32 `protobuf:"varint,91,opt,name=credit_entries_per_second,json=creditEntriesPerSecond,proto3" json:"credit_entries_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -452,6 +457,20 @@ func (x *AppendResponse) GetIsSlow() bool {
 		return x.IsSlow
 	}
 	return false
+}
+
+func (x *AppendResponse) GetCreditEntries() uint32 {
+	if x != nil {
+		return x.CreditEntries
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetCreditEntriesPerSecond() uint32 {
+	if x != nil {
+		return x.CreditEntriesPerSecond
+	}
+	return 0
 }
 
 // ReceiptProof ties all saved results of one response to one majority-signed head.
@@ -3374,12 +3393,14 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x12fallback_signature\x18\x03 \x01(\fR\x11fallbackSignature\x12,\n" +
 	"\x12if_unchanged_since\x18_ \x01(\x04R\x10ifUnchangedSince\x12,\n" +
 	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashesB\x13\n" +
-	"\x11_if_last_position\"\xa8\x01\n" +
+	"\x11_if_last_position\"\x8a\x02\n" +
 	"\x0eAppendResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x17\n" +
 	"\amove_to\x18\x02 \x01(\tR\x06moveTo\x12/\n" +
 	"\x05proof\x18\x03 \x01(\v2\x19.chainlog.v1.ReceiptProofR\x05proof\x12\x17\n" +
-	"\ais_slow\x18P \x01(\bR\x06isSlow\"\xcf\x01\n" +
+	"\ais_slow\x18P \x01(\bR\x06isSlow\x12%\n" +
+	"\x0ecredit_entries\x18Z \x01(\rR\rcreditEntries\x129\n" +
+	"\x19credit_entries_per_second\x18[ \x01(\rR\x16creditEntriesPerSecond\"\xcf\x01\n" +
 	"\fReceiptProof\x12\x1b\n" +
 	"\thead_size\x18\x01 \x01(\x04R\bheadSize\x12'\n" +
 	"\x0fhead_signatures\x18\x02 \x01(\fR\x0eheadSignatures\x12%\n" +

@@ -1,6 +1,10 @@
 package commit
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
+)
 
 // Budget bounds the memory of the pending appends of all the shards of a node.
 //
@@ -8,6 +12,9 @@ import "sync/atomic"
 // most a quarter of what its shard may still take. So a shard without a majority leaves room for
 // the other shards, and flooding writers leave room for the others of their shard.
 type Budget struct {
+	// Admission divides the node's throughput between its shards and its background work.
+	Admission admission.Node
+
 	maxBytes  int64
 	usedBytes atomic.Int64
 	// moveTurn is the moveInterval in which a stream was last asked to move.

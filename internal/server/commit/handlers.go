@@ -41,6 +41,7 @@ func ServeStream(conn *transport.Conn, findQueue func(shard string) (*Queue, err
 	}
 	if stream.source != nil {
 		// The client learns the outcomes of its earlier requests before the stream ends.
+		stream.source.queue.refuseBacklog(stream.source)
 		stream.source.waitUntilBelow(0)
 	}
 	return stream.err
@@ -164,6 +165,7 @@ func (s *streamSink) send(finished []*attempt) (isSent bool) {
 			count++
 		}
 		response := s.queue.buildResponse(finished[:count])
+		s.queue.addCredit(response, finished[:count])
 		s.proofs.OmitRepeated(response.Proof)
 		response.MoveTo = s.chooseDestination(time.Now())
 		finished, isSent = finished[count:], s.writeResponse(response)
@@ -243,6 +245,7 @@ func (q *Queue) Append(ctx context.Context, request *api.AppendRequest) (*api.Ap
 	case <-sink.isComplete:
 		response := q.buildResponse(sink.attempts)
 		q.markIfSlow(response)
+		q.addCredit(response, sink.attempts)
 		for i, finished := range sink.attempts {
 			if response.Results[i].Outcome == api.Outcome_OUTCOME_SAVED {
 				response.Results[i].ChainHash = finished.result.ChainHash[:]

@@ -9,22 +9,15 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 const (
-	// An entry is charged its size, entryOverheadBytes and eventOverheadBytes for each event.
-	entryOverheadBytes = 512
-	eventOverheadBytes = 256
-	// windowBytes is the credit of the entries between their check and their apply. The replica is first
-	// in, first out, so any longer backlog waits here, where a quiet writer passes a flooding one.
-	windowBytes = 12 << 20
 	// maxBatchBytes and maxBatchEvents are the soft limits of one batch of checks.
 	maxBatchBytes  = 2 << 20
 	maxBatchEvents = 2000
-	// turnBytes is the soft limit of what one writer adds to a batch before the next has its turn.
-	turnBytes = 128 << 10
 	// batchDepth is the depth of the queue's replica.Pacer.
 	batchDepth = 8
 	// minEventInterval spaces the events beyond an entry's first. They cost a replica far less than a
@@ -53,29 +46,31 @@ type Queue struct {
 	requestSubmission func()
 	// isDelayed is set while a timer will request the next submission.
 	isDelayed atomic.Bool
-	// nextBatchTime and batch belong to SubmitNextBatch.
+	// nextBatchTime, batch and unchecked belong to SubmitNextBatch.
 	nextBatchTime time.Time
-	batch         []*attempt
+	batch         admission.Batch[*attempt]
+	unchecked     []*attempt
 	heads         headWaiters
 
-	mutex sync.Mutex
-	// active lists the writers with waiting entries, the next to be served first.
-	active []*writer
-	// submittedBytes is the used part of the window.
-	submittedBytes int64
-	pacer          replica.Pacer
-	isClosed       bool
+	// mutex guards the fields below, and each writer's admission.Source.
+	mutex     sync.Mutex
+	admission *admission.Queue[*attempt]
+	pacer     replica.Pacer
+	isClosed  bool
 }
 
 // NewQueue returns the queue of a shard. requestSubmission must cause a call of SubmitNextBatch, and must not block.
 func NewQueue(name entry.ShardName, shardID entry.Hash, shard Target, budget *Budget, observeStages func(*StageTimes), requestSubmission func()) *Queue {
-	return &Queue{name: name, shardID: shardID, shard: shard, budget: budget, observeStages: observeStages, requestSubmission: requestSubmission}
+	return &Queue{
+		name: name, shardID: shardID, shard: shard, budget: budget, observeStages: observeStages, requestSubmission: requestSubmission,
+		admission: admission.NewQueue[*attempt](&budget.Admission), batch: admission.Batch[*attempt]{MaxBytes: maxBatchBytes, MaxEvents: maxBatchEvents},
+	}
 }
 
 // SubmitNextBatch checks and submits waiting entries, if a batch is due. Its calls must not overlap.
 func (q *Queue) SubmitNextBatch() {
 	if delay := time.Until(q.nextBatchTime); delay > 0 {
-		if q.hasWaitingEntries() && !q.isDelayed.Swap(true) {
+		if q.canAdmit() && !q.isDelayed.Swap(true) {
 			time.AfterFunc(delay, func() {
 				q.isDelayed.Store(false)
 				q.requestSubmission()
@@ -83,44 +78,29 @@ func (q *Queue) SubmitNextBatch() {
 		}
 		return
 	}
-	var interval time.Duration
-	if q.batch, interval = q.takeBatch(q.batch[:0]); len(q.batch) > 0 {
+	if interval := q.takeBatch(); len(q.batch.Items) > 0 {
 		q.nextBatchTime = time.Now().Add(interval)
-		q.submitBatch(q.batch)
-		if clear(q.batch); q.hasWaitingEntries() {
-			q.requestSubmission()
-		}
+		q.submitBatch()
+	}
+	if q.canAdmit() {
+		q.requestSubmission()
 	}
 }
 
-func (q *Queue) hasWaitingEntries() bool {
+func (q *Queue) canAdmit() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.active) > 0
+	return q.admission.CanAdmit()
 }
 
 // Close refuses the waiting entries and all later ones. No SubmitNextBatch may follow.
 func (q *Queue) Close() {
 	q.mutex.Lock()
-	var waiting []*attempt
-	for _, source := range q.active {
-		waiting = append(waiting, source.waiting...)
-	}
-	q.active, q.isClosed = nil, true
+	waiting := q.admission.WithdrawAll()
+	q.isClosed = true
 	q.mutex.Unlock()
 	refuseAll(waiting, q.newClosedError())
 	q.heads.close()
-}
-
-// useCredit adds byteCount, which may be negative, to the used part of the window.
-func (q *Queue) useCredit(byteCount int64) {
-	q.mutex.Lock()
-	wasFull := q.submittedBytes >= windowBytes
-	q.submittedBytes += byteCount
-	q.mutex.Unlock()
-	if wasFull {
-		q.requestSubmission()
-	}
 }
 
 func (q *Queue) newClosedError() *entry.Error {
@@ -141,50 +121,40 @@ func (q *Queue) enqueue(source *writer, attempts []*attempt) {
 		refuseAll(attempts, q.newClosedError())
 		return
 	}
-	if len(source.waiting) == 0 {
-		q.active = append(q.active, source)
-		source.waiting = attempts
-	} else {
-		source.waiting = append(source.waiting, attempts...)
-	}
+	q.admission.Enqueue(&source.Source, attempts)
+	canAdmit := q.admission.CanAdmit()
 	q.mutex.Unlock()
-	if !q.isDelayed.Load() {
+	if canAdmit && !q.isDelayed.Load() {
 		q.requestSubmission()
 	}
 }
 
-// takeBatch appends waiting attempts to batch, round-robin over the writers, within the window. It
-// also returns the time until the next batch.
-func (q *Queue) takeBatch(batch []*attempt) (_ []*attempt, interval time.Duration) {
+// refuseBacklog refuses the entries of an ended stream that wait for the window. Its client resends them on another.
+func (q *Queue) refuseBacklog(source *writer) {
+	var waiting []*attempt
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	batchBytes, eventCount := int64(0), 0
-	for len(q.active) > 0 && q.submittedBytes < windowBytes && batchBytes < maxBatchBytes && eventCount < maxBatchEvents {
-		source := q.active[0]
-		q.active[0], q.active = nil, q.active[1:]
-		count := 0
-		for limit := batchBytes + turnBytes; count < len(source.waiting) && batchBytes < limit; count++ {
-			batchBytes += source.waiting[count].chargedBytes
-			eventCount += source.waiting[count].eventCount
-		}
-		batch = append(batch, source.waiting[:count]...)
-		if source.waiting = source.waiting[count:]; len(source.waiting) > 0 {
-			q.active = append(q.active, source)
-		} else {
-			source.waiting = nil
-		}
+	if q.admission.IsWindowFull() {
+		waiting = q.admission.Withdraw(&source.Source)
 	}
-	if len(q.active) == 0 {
-		interval = q.pacer.ComputeInterval(len(batch), batchDepth)
-	}
-	return batch, max(interval, time.Duration(eventCount-len(batch))*minEventInterval)
+	q.mutex.Unlock()
+	refuseAll(waiting, q.newOverloadedError())
 }
 
-// submitBatch submits the entries of batch that have not expired and pass their checks.
-func (q *Queue) submitBatch(batch []*attempt) {
+// takeBatch fills q.batch, and returns the time until the next batch.
+func (q *Queue) takeBatch() (interval time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.admission.Admit(time.Now(), &q.batch); !q.admission.CanAdmit() {
+		interval = q.pacer.ComputeInterval(len(q.batch.Items), batchDepth)
+	}
+	return max(interval, time.Duration(q.batch.EventCount-len(q.batch.Items))*minEventInterval)
+}
+
+// submitBatch submits the entries of q.batch that have not expired and pass their checks.
+func (q *Queue) submitBatch() {
 	var expired []*attempt
-	live, now := batch[:0], time.Now()
-	for _, pending := range batch {
+	live, now := q.unchecked[:0], time.Now()
+	for _, pending := range q.batch.Items {
 		if filter := &pending.writer.queueFilter; filter.isSuccessor(pending.data, now) || now.Sub(pending.arrivedAt) > maxQueueDelay {
 			filter.recordRefusal(pending.data, now)
 			expired = append(expired, pending)
@@ -195,20 +165,38 @@ func (q *Queue) submitBatch(batch []*attempt) {
 	if len(expired) > 0 {
 		refuseAll(expired, q.newOverloadedError())
 	}
+	q.unchecked = live
+	defer clear(live)
+	defer clear(q.batch.Items)
 	valid := q.checkAttempts(live)
-	if len(valid) == 0 {
+	if q.releaseUnsubmitted(valid); len(valid) == 0 {
 		return
 	}
-	submissions, submittedBytes := make([]replica.Submission, len(valid)), int64(0)
+	submissions := make([]replica.Submission, len(valid))
 	for i, pending := range valid {
 		submissions[i] = replica.Submission{Prepared: pending.result.Prepared, Condition: pending.condition, ForPort: pending.forPort, Tag: pending}
-		submittedBytes += pending.chargedBytes
 	}
+	valid[len(valid)-1].ticket = new(q.batch.Ticket)
 	sample := valid[rand.IntN(len(valid))]
 	sample.stageTimes, sample.sampledCount = &StageTimes{StageQueue: now.Sub(sample.arrivedAt)}, len(valid)
 	sample.endStage(StageCheck)
-	q.useCredit(submittedBytes)
 	q.shard.Submit(submissions)
+}
+
+// releaseUnsubmitted returns to the window the entries of q.batch that are not in its subsequence valid.
+func (q *Queue) releaseUnsubmitted(valid []*attempt) {
+	if len(valid) == len(q.batch.Items) {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, admitted := range q.batch.Items {
+		if len(valid) > 0 && valid[0] == admitted {
+			valid = valid[1:]
+		} else {
+			q.admission.Reject(&admitted.Charge, &q.batch.Ticket)
+		}
+	}
 }
 
 // PublishHead sends the receipts that waited for head, which a majority has signed. It does not block.
@@ -230,7 +218,7 @@ func (q *Queue) CompleteBatch(start *verifier.Chain, applied *replica.Applied, s
 			}
 		}
 	}
-	q.releaseSubmitted(saved)
+	q.releaseSubmitted(saved, applied.Verified.GetRecords())
 	if q.heads.addBatch(start, applied.Verified.GetRecords(), saved); len(rejected) > 0 {
 		q.Complete(rejected, nil)
 	}
@@ -264,14 +252,29 @@ func (q *Queue) Complete(results []replica.Result, failures []replica.Failure) {
 			finished = append(finished, pending)
 		}
 	}
-	q.releaseSubmitted(finished)
+	q.releaseSubmitted(finished, nil)
 	finishAttempts(finished)
 }
 
-func (q *Queue) releaseSubmitted(finished []*attempt) {
-	var finishedBytes int64
-	for _, pending := range finished {
-		finishedBytes += pending.chargedBytes
+// releaseSubmitted returns finished attempts to the window. records are those of all replicas that were applied with them.
+func (q *Queue) releaseSubmitted(finished []*attempt, records []verifier.Record) {
+	var committedBytes int64
+	for i := range records {
+		committedBytes += admission.ComputeCost(len(records[i].Data), len(records[i].Entry.Events))
 	}
-	q.useCredit(-finishedBytes)
+	q.mutex.Lock()
+	now, couldAdmit := time.Now(), q.admission.CanAdmit()
+	for _, pending := range finished {
+		if q.admission.Release(&pending.Charge); pending.ticket != nil {
+			q.admission.RecordSample(now, *pending.ticket, pending.outcome == api.Outcome_OUTCOME_SAVED)
+		}
+	}
+	if len(records) > 0 {
+		q.admission.RecordCommit(now, committedBytes, records[len(records)-1].Timestamp)
+	}
+	hasOpened := !couldAdmit && q.admission.CanAdmit()
+	q.mutex.Unlock()
+	if hasOpened {
+		q.requestSubmission()
+	}
 }

@@ -28,8 +28,9 @@ var getTestLog = sync.OnceValue(func() *logtest.Log { return logtest.NewLog(new(
 
 // fakeShard holds its submissions until the test completes them.
 type fakeShard struct {
-	queue *Queue
-	state *verifier.Verifier
+	queue    *Queue
+	state    *verifier.Verifier
+	position uint64
 
 	mutex       sync.Mutex
 	submissions []replica.Submission
@@ -100,7 +101,6 @@ func (*fakeShard) ResolveDuplicate(result replica.Result, _ *replica.Condition) 
 }
 
 func (s *fakeShard) takeSubmissions() []replica.Submission {
-	time.Sleep(maxBatchEvents * minEventInterval)
 	synctest.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -109,17 +109,26 @@ func (s *fakeShard) takeSubmissions() []replica.Submission {
 	return submissions
 }
 
-// saveAll saves entries until none is pending, and returns their streams in order.
-func (s *fakeShard) saveAll() (streams []uint8) {
-	for submissions := s.takeSubmissions(); len(submissions) > 0; submissions = s.takeSubmissions() {
-		var results []replica.Result
-		for _, submission := range submissions {
-			streams = append(streams, submission.Prepared.Entry.Stream)
-			results = append(results, replica.Result{Tag: submission.Tag, Position: uint64(len(streams))})
-		}
-		s.queue.Complete(results, nil)
+// saveSubmitted saves the entries that have been submitted, and returns their streams in order.
+func (s *fakeShard) saveSubmitted() (streams []uint8) {
+	var results []replica.Result
+	for _, submission := range s.takeSubmissions() {
+		streams, s.position = append(streams, submission.Prepared.Entry.Stream), s.position+1
+		results = append(results, replica.Result{Tag: submission.Tag, Position: s.position})
 	}
+	s.queue.Complete(results, nil)
 	return streams
+}
+
+// saveAll repeats saveSubmitted until no entry is pending.
+func (s *fakeShard) saveAll() (streams []uint8) {
+	for {
+		time.Sleep(maxBatchEvents * minEventInterval)
+		saved := s.saveSubmitted()
+		if streams = append(streams, saved...); len(saved) == 0 {
+			return streams
+		}
+	}
 }
 
 // buildRequest returns count copies of an entry whose stream identifies its writer.
@@ -192,7 +201,7 @@ func TestQuietWriterPassesAFloodingOne(t *testing.T) {
 		shard.startAppend(t, buildRequest(0, floodCount, entryBytes))
 		shard.startAppend(t, buildRequest(1, 1, 10))
 		streams := shard.saveAll()
-		if index, limit := slices.Index(streams, 1), (windowBytes+maxBatchBytes)/entryBytes+1; len(streams) != floodCount+1 || index > limit {
+		if index, limit := slices.Index(streams, 1), 1; len(streams) != floodCount+1 || index > limit {
 			t.Fatalf("the quiet writer's entry has index %d of %d, expected at most %d", index, len(streams), limit)
 		}
 	})
@@ -205,11 +214,13 @@ func TestUploadOfManyEventsIsPacedAndPassedByAQuietWriter(t *testing.T) {
 		const uploadCount = 100
 		shard := startShard(t, NewBudget(1<<30))
 		shard.startAppend(t, &api.AppendRequest{Entries: slices.Repeat([][]byte{upload.Encode()}, uploadCount)})
-		time.Sleep(uploadCount / 2 * entry.MaxEvents * minEventInterval)
-		if count := len(shard.takeSubmissions()); count > uploadCount*2/3 {
+		count := 0
+		for endTime := time.Now().Add(uploadCount / 2 * entry.MaxEvents * minEventInterval); time.Now().Before(endTime); time.Sleep(100 * time.Microsecond) {
+			count += len(shard.saveSubmitted())
+		}
+		if count < uploadCount/3 || count > uploadCount*2/3 {
 			t.Fatalf("%d of %d entries were submitted in the time for half of their events", count, uploadCount)
 		}
-		shard.queue.useCredit(-windowBytes)
 		shard.startAppend(t, buildRequest(1, 1, 10))
 		if index := slices.Index(shard.saveAll(), 1); index < 0 || index > 3 {
 			t.Fatalf("the quiet writer's entry has index %d, expected 0 to 3", index)
@@ -295,7 +306,7 @@ func TestStreamThatIsNotReadHoldsNoBudgetAndIsClosed(t *testing.T) {
 		go func() {
 			ended <- ServeStream(transport.NewConn(serverEnd, transport.Peer{}), func(string) (*Queue, error) { return shard.queue, nil })
 		}()
-		if err := transport.NewConn(clientEnd, transport.Peer{}).WriteMessage(transport.FrameAppendRequest, buildRequest(0, 10, 32<<10)); err != nil {
+		if err := transport.NewConn(clientEnd, transport.Peer{}).WriteMessage(transport.FrameAppendRequest, buildRequest(0, 10, 512)); err != nil {
 			t.Fatal(err)
 		}
 		if savedCount := len(shard.saveAll()); savedCount != 10 || budget.GetUsedBytes() != 0 {

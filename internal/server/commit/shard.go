@@ -1,7 +1,7 @@
 // Package commit is the path of an append through one replica, whether it leads or follows:
 //
 //	handlers   read the requests of streams and Connect calls
-//	queue      admits entries within the node's budget, and takes them in turns within the credit window
+//	queue      holds entries within the node's budget, until package admission lets them pass
 //	check      verifies signatures and authority before anything is written
 //	condition  looks up the keys of conditional entries
 //	receipts   holds applied entries until a majority has signed their head

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
 
@@ -39,17 +40,21 @@ type attempt struct {
 	condition *replica.Condition
 	forPort   entry.ShardName
 	arrivedAt time.Time
-	// chargedBytes is the attempt's part of the budget.
-	chargedBytes int64
-	eventCount   int
-	outcome      api.Outcome
-	result       replica.Result
+	// Charge.Bytes is also the attempt's part of the budget.
+	admission.Charge
+	// ticket is nil unless the attempt is the last of its batch.
+	ticket  *admission.Ticket
+	outcome api.Outcome
+	result  replica.Result
 	// source, if not nil, proves a saved attempt.
 	source *receiptSource
 	// stageTimes is nil unless the attempt is its batch's sample, and stands for sampledCount entries.
 	stageTimes   *StageTimes
 	sampledCount int
 }
+
+// GetCharge implements admission.Item.
+func (a *attempt) GetCharge() *admission.Charge { return &a.Charge }
 
 func (a *attempt) endStage(stage Stage) {
 	if a.stageTimes != nil {
@@ -64,12 +69,12 @@ type resultSink interface {
 	waitUntilSent()
 }
 
-// writer is the unit of fairness: an append stream, or one Connect request.
+// writer is an append stream, or one Connect request.
 type writer struct {
 	queue *Queue
 	sink  resultSink
-	// waiting belongs to Queue.mutex.
-	waiting []*attempt
+	// Source belongs to Queue.mutex.
+	admission.Source[*attempt]
 	// admissionFilter belongs to the caller of admit, and queueFilter to Queue.SubmitNextBatch.
 	admissionFilter, queueFilter successorFilter
 
@@ -104,17 +109,16 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 	slab, attempts := make([]attempt, len(entries)), make([]*attempt, len(entries))
 	var requestBytes int64
 	for i, data := range entries {
-		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, forPort: request.forPort, arrivedAt: now, eventCount: countEvents(data)}
-		slab[i].chargedBytes = int64(len(data) + entryOverheadBytes + slab[i].eventCount*eventOverheadBytes)
+		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, forPort: request.forPort, arrivedAt: now, Charge: computeCharge(data)}
 		if attempts[i] = &slab[i]; request.conditions != nil && request.conditions[i] != nil {
 			// A condition is a further element of the proposal.
-			slab[i].condition, slab[i].chargedBytes = request.conditions[i], slab[i].chargedBytes+entryOverheadBytes
-			slab[i].chargedBytes += int64(len(slab[i].condition.SpellingHashes) * keyHashBytes)
+			slab[i].condition, slab[i].Bytes = request.conditions[i], slab[i].Bytes+admission.EntryOverheadBytes
+			slab[i].Bytes += int64(len(slab[i].condition.SpellingHashes) * keyHashBytes)
 		}
 		if request.forPort != "" {
-			slab[i].chargedBytes += entryOverheadBytes
+			slab[i].Bytes += admission.EntryOverheadBytes
 		}
-		requestBytes += slab[i].chargedBytes
+		requestBytes += slab[i].Bytes
 	}
 	w.mutex.Lock()
 	writerBytes := w.pendingBytes
@@ -123,7 +127,7 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 
 	admittedCount, allowance := 0, queue.budget.computeAllowance(queue.pendingBytes.Load(), writerBytes)
 	for ; admittedCount < len(attempts) && !w.admissionFilter.isSuccessor(attempts[admittedCount].data, now) && allowance > 0; admittedCount++ {
-		allowance -= attempts[admittedCount].chargedBytes
+		allowance -= attempts[admittedCount].Bytes
 	}
 	// Refused attempts are charged too, until their results are encoded.
 	queue.charge(requestBytes)
@@ -137,25 +141,29 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 	return writerBytes + requestBytes
 }
 
-// countEvents returns the number of events that an encoded entry declares, as far as its size allows, and at least 1.
-func countEvents(data []byte) int {
+// computeCharge reads the header of an encoded entry. It counts the events that the entry declares, as far as its size allows.
+func computeCharge(data []byte) admission.Charge {
 	const fixedHeaderBytes, minEventBytes = 7, 21
 	header, err := entry.DecodeHeader(data)
-	if err != nil || header.Kind != entry.KindEvents {
-		return 1
+	eventCount := 1
+	if err == nil && header.Kind == entry.KindEvents {
+		count, _ := binary.Uvarint(data[fixedHeaderBytes+protowire.SizeVarint(header.Grant)+protowire.SizeVarint(header.Sequence):])
+		eventCount = int(max(1, min(count, entry.MaxEvents, uint64(len(data)/minEventBytes))))
 	}
-	count, _ := binary.Uvarint(data[fixedHeaderBytes+protowire.SizeVarint(header.Grant)+protowire.SizeVarint(header.Sequence):])
-	return int(max(1, min(count, entry.MaxEvents, uint64(len(data)/minEventBytes))))
+	return admission.Charge{
+		Bytes: admission.ComputeCost(len(data), eventCount), EventCount: eventCount, Grant: header.Grant,
+		IsUrgent: header.Kind == entry.KindRevoke || header.Kind == entry.KindRevokeKey,
+	}
 }
 
 // answerPing is admit for a request without entries.
 func (w *writer) answerPing() (pendingBytes int64) {
 	w.mutex.Lock()
-	w.pendingBytes += entryOverheadBytes
+	w.pendingBytes += admission.EntryOverheadBytes
 	pendingBytes = w.pendingBytes
 	w.mutex.Unlock()
-	w.queue.charge(entryOverheadBytes)
-	finishAttempts([]*attempt{{writer: w, outcome: outcomePing, chargedBytes: entryOverheadBytes}})
+	w.queue.charge(admission.EntryOverheadBytes)
+	finishAttempts([]*attempt{{writer: w, outcome: outcomePing, Charge: admission.Charge{Bytes: admission.EntryOverheadBytes}}})
 	return pendingBytes
 }
 
@@ -248,11 +256,16 @@ func (w *writer) takeFinished() []*attempt {
 
 // sendResults returns the budget of attempts, even if the client does not read their results.
 func (w *writer) sendResults(attempts []*attempt) (byteCount int64, isSent bool) {
-	for _, finished := range attempts {
-		byteCount += finished.chargedBytes
-	}
+	byteCount = sumChargedBytes(attempts)
 	defer w.queue.charge(-byteCount)
 	return byteCount, w.sink.send(attempts)
+}
+
+func sumChargedBytes(attempts []*attempt) (byteCount int64) {
+	for _, charged := range attempts {
+		byteCount += charged.Bytes
+	}
+	return byteCount
 }
 
 // completeDelivery returns the attempts that have finished since, or ends the delivery.

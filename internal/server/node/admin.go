@@ -90,7 +90,12 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 		}
 	}
 	for _, hosted := range shards {
-		response.Shards = append(response.Shards, hosted.GetStatus())
+		status := hosted.GetStatus()
+		// Any caller gets the status, but grants are records.
+		if caller := transport.GetPeer(ctx); status.Overload != nil && (!hosted.HasPermission(caller.PublicKey, entry.PermissionRead) || hosted.CheckNetwork(caller) != nil) {
+			status.Overload.Grants = nil
+		}
+		response.Shards = append(response.Shards, status)
 	}
 	return newResponse(response, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/monitoring"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 	"github.com/ridgeway-exchange/chainlog/internal/server/commit"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
@@ -142,6 +144,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		status := hosted.GetStatus()
 		collectShard(out, hosted, status, n.config.Name)
 		collectArchive(out, hosted)
+		collectAdmission(out, hosted.GetQueue().BuildReport(), status.Shard)
 		byteCount := storage.MeasureShardBytes(filepath.Join(n.config.DataDirectory, storageDirectory), entry.ShardName(status.Shard))
 		out.emitGauge("shard_bytes", "Size of the replica's local segments and checkpoint states.", float64(byteCount), "shard", status.Shard)
 	}
@@ -171,4 +174,16 @@ func collectShard(out sampler, hosted *hostedShard, status *api.ShardStatus, nod
 		out.emitCounter("appends_total", "Results of append attempts.", float64(count), "shard", name, "outcome", outcome)
 	}
 	out.emitCounter("appends_overloaded_total", "Append attempts refused as overloaded.", float64(counts.OverloadedCount.Load()), "shard", name)
+}
+
+func collectAdmission(out sampler, report admission.Report, name string) {
+	out.emitGauge("admission_window_bytes", "Limit of the charged bytes between admission and apply.", float64(report.WindowBytes), "shard", name)
+	out.emitGauge("admission_waiting_bytes", "Charged bytes of the entries that wait for admission.", float64(report.WaitingBytes), "shard", name)
+	out.emitGauge("admission_base_delay_seconds", "Recent minimum of the delay from admission to apply.", report.BaseDelay.Seconds(), "shard", name)
+	out.emitGauge("admission_queueing_delay_seconds", "Latest delay from admission to apply, above that minimum.", report.QueueingDelay.Seconds(), "shard", name)
+	out.emitFlag("shard_overloaded", "Whether entries waited for admission during most of the last second.", report.IsOverloaded, "shard", name)
+	for _, user := range report.Grants {
+		out.emitGauge("admission_grant_events_per_second", "Rate of each of the largest users of an overloaded replica.", float64(user.EventsPerSecond),
+			"shard", name, "grant", strconv.FormatUint(user.Grant, 10))
+	}
 }

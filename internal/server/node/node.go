@@ -123,6 +123,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	n.processID, n.newerIncarnations = rand.Uint64(), make(chan uint64, 1)
 	n.shards.Store(&shardSet{})
 	n.budgets = transport.NewBudgets(budget.GetDescriptorLimit())
+	n.env.Budget = commit.NewBudget(n.config.MaxPendingBytes)
 	n.metrics, n.collector = newMetrics(n), n.newCollector()
 	for _, step := range []func(context.Context) error{
 		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.startServing,
@@ -231,7 +232,7 @@ func (n *Node) openFiles(ctx context.Context) error {
 	}
 	// The storage comes first, because it locks the data directory.
 	n.env.Store, err = storage.Open(filepath.Join(n.config.DataDirectory, storageDirectory), storage.Options{
-		Logger: n.logger, MaintenanceBytesPerSecond: int(n.config.BackgroundBytesPerSecond),
+		Logger: n.logger, MaintenanceBytesPerSecond: int(n.config.BackgroundBytesPerSecond), Admission: &n.env.Budget.Admission,
 		Objects: objects, LocalHistoryBytes: n.config.LocalHistoryBytes, ErasureDeadline: time.Duration(n.config.ErasureDeadline),
 		ReserveBytes: cmp.Or(n.config.ReserveBytes, wal.DefaultReserveBytes),
 		GetFreeBytes: func() (int64, error) { return fileutil.GetFreeBytes(n.config.DataDirectory) },
@@ -389,7 +390,6 @@ func (n *Node) completeEnvironment() {
 	n.addCleanup(env.Scheduler.Close)
 	env.Checks = shard.NewSignatureChecks(env.Scheduler)
 	env.Revocations = revocations.NewPool(getRegistryID(n.registry.GetVersion().State))
-	env.Budget = commit.NewBudget(n.config.MaxPendingBytes)
 	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }

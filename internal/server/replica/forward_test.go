@@ -96,3 +96,37 @@ func TestLeaderStepsDownWithAQueuedBundleThatAnEqualOneHasAnswered(t *testing.T)
 		t.Fatalf("failures are %+v, expected none", failures)
 	}
 }
+
+func TestBundleBehindOnesThatCommitIsNotFailed(t *testing.T) {
+	g := newInstantGroup(t)
+	follower := g.replicas[2]
+	var delayed [][]Message
+	for _, data := range []string{"first", "second"} {
+		follower.Submit(Submission{Prepared: &verifier.Prepared{Data: []byte(data)}, Tag: data})
+		delayed = append(delayed, follower.TakeEffects().Messages)
+	}
+	for index, messages := range delayed {
+		if g.advanceTime(forwardTimeout * 3 / 4); len(follower.submitter.pending) != len(delayed)-index {
+			t.Fatalf("%d bundles are pending before bundle %d arrives, expected %d", len(follower.submitter.pending), index, len(delayed)-index)
+		}
+		g.deliverMessages(2, messages)
+		g.executeEffects()
+	}
+}
+
+func TestLateBundlesAreFetchedWithinABudgetUntilTheyCountAsLost(t *testing.T) {
+	g, body := newInstantGroup(t), bytes.Repeat([]byte("body"), minSharedBytes)
+	const bundleCount = 4
+	for index := range byte(bundleCount) {
+		g.replicas[2].Submit(Submission{Prepared: &verifier.Prepared{Data: append([]byte{index}, body...)}, Tag: index})
+		g.deliverMessages(2, g.replicas[2].TakeEffects().Messages[:1])
+		g.executeEffects()
+		g.advanceTime(fetchDelay)
+	}
+	if count := bytes.Count(bytes.Join(g.frames, nil), body); count != 1 {
+		t.Errorf("the leader sent %d of %d late bundles, expected 1", count, bundleCount)
+	}
+	if g.advanceTime(lossDelay); g.replicas[3].state.commit != g.replicas[1].state.commit {
+		t.Errorf("the third replica has committed index %d, expected %d", g.replicas[3].state.commit, g.replicas[1].state.commit)
+	}
+}

@@ -283,6 +283,6 @@ func (r *Replica) takeProposal(e *raftpb.Entry) *Proposal {
 		r.proposer.pacer.RecordLatency(r.now.Monotonic - proposal.proposedAt)
 	}
 	delete(r.proposer.proposals, e.GetIndex())
-	proposal.tags = r.submitter.takeTags(e)
+	proposal.tags = r.submitter.takeTags(e, r.now.Monotonic)
 	return proposal
 }

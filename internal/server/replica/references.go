@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 )
 
 // A follower sends a large bundle to all its peers, and the leader's append names it by its SHA-256.
@@ -22,9 +23,13 @@ const (
 	// A shared bundle that no append has named leaves the cache after cacheTimeout.
 	cacheTimeout   = time.Second
 	maxCachedBytes = 32 << 20
-	// An append waits fetchDelay for a bundle before it is fetched from the leader, and is dropped, like
-	// a lost message, after holdTimeout or beyond maxHeldBytes.
-	fetchDelay   = 5 * time.Millisecond
+	// After fetchDelay, a late bundle is fetched from the leader within a budget: 1/fetchBudgetRatio of the referenced
+	// bytes. On a congested link the first copy is only queued, and more would add to that queue. After lossDelay, which is
+	// more than admission lets a queue grow, the bundle counts as lost and needs no budget.
+	fetchDelay       = 5 * time.Millisecond
+	fetchBudgetRatio = 32
+	lossDelay        = 8 * admission.TargetDelay
+	// An append is dropped, like a lost message, after holdTimeout or beyond maxHeldBytes.
 	holdTimeout  = 500 * time.Millisecond
 	maxHeldBytes = 2 * maxInflightBytes
 )
@@ -61,6 +66,8 @@ type referenceResolver struct {
 	heldFrom     NodeID
 	heldBytes    uint64
 	fetchedCount int
+	// fetchDebtBytes is what the latest fetch has taken beyond the budget.
+	fetchDebtBytes uint64
 	// current are the references of the append that Raft is processing.
 	current []bundleReference
 }
@@ -185,6 +192,7 @@ func (r *Replica) deliverHeld() {
 	for c := &r.resolver; len(c.held) > 0 && c.resolveReferences(c.held[0]); {
 		message := c.held[0]
 		c.held[0], c.held, c.heldBytes, c.fetchedCount = nil, c.held[1:], c.heldBytes-message.byteCount, max(0, c.fetchedCount-1)
+		c.fetchDebtBytes -= min(c.fetchDebtBytes, message.byteCount/fetchBudgetRatio)
 		parts := append(make([][]byte, 0, 2*len(message.literals)), message.literals[0])
 		for i, reference := range message.references {
 			parts = append(parts, reference.bundle.data, message.literals[i+1])
@@ -210,15 +218,24 @@ func (r *Replica) advanceResolver() {
 	if len(c.held) > 0 && (c.heldFrom != getNode(r.leader) || now-c.held[0].receivedAt > holdTimeout) {
 		c.dropHeld()
 	}
-	for ; c.fetchedCount < len(c.held) && now-c.held[c.fetchedCount].receivedAt >= fetchDelay; c.fetchedCount++ {
+	for ; c.fetchedCount < len(c.held) && now-c.held[c.fetchedCount].receivedAt >= r.getFetchDelay(); c.fetchedCount++ {
 		late := c.held[c.fetchedCount]
 		c.resolveReferences(late)
 		for _, reference := range late.references {
 			if reference.bundle == nil {
+				c.fetchDebtBytes = min(c.fetchDebtBytes+reference.length, late.byteCount)
 				r.sendParts(c.heldFrom, appendNumbers(r.encodeBundleHeader(kindFetch, reference.index), reference.offset, reference.length))
 			}
 		}
 	}
+}
+
+// getFetchDelay returns how long an append waits for its bundles. Those of a dead peer are in no queue.
+func (r *Replica) getFetchDelay() time.Duration {
+	if r.resolver.fetchDebtBytes == 0 || slices.ContainsFunc(r.peers, func(view peerView) bool { return !view.IsAlive }) {
+		return fetchDelay
+	}
+	return lossDelay
 }
 
 // receiveFetch answers with a part of the log entry whose index is the header's number.

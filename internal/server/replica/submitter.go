@@ -13,7 +13,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// forwardTimeout is how long a replica that does not lead waits for the commit of a submission.
+// forwardTimeout is how long a replica that does not lead waits for the commit of its oldest bundle, from the commit
+// of the previous one. While bundles commit, the others are queued and not lost, and a failure would only add copies.
 const forwardTimeout = 2 * time.Second
 
 // Submission is one signed entry to append.
@@ -147,7 +148,7 @@ func (r *Replica) newUnknownOutcomeError() *entry.Error {
 
 // takeTags removes the pending bundles that the committed proposal e holds. It returns a tag or nil
 // for each entry of e, or nil if there are none.
-func (s *submitter) takeTags(e *raftpb.Entry) (tags []any) {
+func (s *submitter) takeTags(e *raftpb.Entry, now time.Duration) (tags []any) {
 	if s.dispatchedCount == 0 || e.GetTerm() != s.dispatchTerm {
 		return nil
 	}
@@ -161,6 +162,9 @@ func (s *submitter) takeTags(e *raftpb.Entry) (tags []any) {
 			}
 			count = copy(tags[index:], first.tags)
 			s.pending[0], s.pending, s.dispatchedCount = nil, s.pending[1:], s.dispatchedCount-1
+			if len(s.pending) > 0 {
+				s.pending[0].deadline = now + forwardTimeout
+			}
 		}
 		for index += count; count > 0; count-- {
 			d.ReadBytes()

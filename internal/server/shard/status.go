@@ -134,7 +134,7 @@ func (s *Runner) GetStatus() *api.ShardStatus {
 		Voters: s.listNodeNames(current.Voters), Problems: s.listProblems(current), SalvagedPosition: new(s.store.GetSalvagedPosition()),
 	}
 	result.Epoch, result.UnscannedCount = s.GetEpochNumber(), s.countUnscanned(entry.GenesisPosition)
-	result.AppendStages = s.queue.Stages.EncodeTotals()
+	result.AppendStages, result.Overload = s.queue.Stages.EncodeTotals(), s.queue.DescribeOverload()
 	if current.Leader != 0 {
 		result.Leader = s.getNodeName(current.Leader)
 	}

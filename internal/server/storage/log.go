@@ -257,6 +257,7 @@ func (l *recordLog) throttle(ctx context.Context, byteCount int) error {
 	if l.lifetime.Err() != nil {
 		return ErrClosed
 	}
+	l.store.options.Admission.Yield(ctx, byteCount)
 	limiter := l.store.maintenanceLimiter
 	return limiter.WaitN(ctx, min(byteCount, limiter.Burst()))
 }

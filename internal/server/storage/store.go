@@ -25,6 +25,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
@@ -46,7 +47,9 @@ type Options struct {
 	// MaintenanceBytesPerSecond limits the reads and writes of compaction, scrub,
 	// repair and backfill, summed over all shards.
 	MaintenanceBytesPerSecond int
-	EraseMethod               EraseMethod
+	// Admission, if not nil, slows that work further while appends queue.
+	Admission   *admission.Node
+	EraseMethod EraseMethod
 	// GetFreeBytes returns the free space of the disk. The default is unlimited. An optional rewrite leaves ReserveBytes of it.
 	GetFreeBytes func() (int64, error)
 	ReserveBytes int64

@@ -29,10 +29,3 @@ func (p *process) runAfterWrite(records [][]byte, action func()) {
 		p.runAfterFsync(action)
 	}
 }
-
-// throttleCPU pauses the node for stallTime of each period, until duration has passed.
-func (n *node) throttleCPU(stallTime, period, duration time.Duration) {
-	for start := time.Duration(0); start < duration; start += period {
-		n.cluster.schedule(start, func() { n.pause(stallTime) })
-	}
-}

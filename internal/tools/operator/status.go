@@ -74,6 +74,8 @@ type ShardStatus struct {
 	UnderReplicated []RangeCopies `json:"under_replicated,omitempty"`
 	// Problems includes those of the replicas' nodes, and for a registry those of the queried nodes without a replica.
 	Problems []Problem `json:"problems"`
+	// Overload is set while appends wait for admission.
+	Overload *Overload `json:"overload,omitempty"`
 	// Upgrade is set for the registry in the status of a country below the latest feature level.
 	Upgrade *UpgradeStatus `json:"upgrade,omitempty"`
 }
@@ -263,6 +265,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		status.Replicas[index].setLag(status.Position, leaderReport)
 		status.Replicas[index].history = s.getHistoryMatch(&status, status.Replicas[index])
 	}
+	status.Overload = combineOverloads(status.Replicas)
 	s.addProblems(&status, shard)
 	status.Problems = append(status.Problems, status.listDivergenceProblems()...)
 	if shard.Name.IsRegistry() {

@@ -1,0 +1,126 @@
+// Package admission decides when a replica passes an append to its log. Everything behind that point
+// is first in, first out, so a backlog must wait before it (journal/decisions/admission.md).
+//
+// One signal drives all decisions: the delay from an entry's admission to its apply, above its recent minimum.
+//
+//	window      sizes the bytes in flight from that delay and the commit rate
+//	Queue       divides the window between grants and their sources
+//	Credit      tells a writer how much to send, so that the rest waits in the writer
+//	Node        divides the node between its shards, and slows background work
+//
+// Only Node.Yield reads a clock or blocks.
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
+)
+
+const (
+	// EntryOverheadBytes and eventOverheadBytes stand for the CPU time and memory that do not depend on size.
+	EntryOverheadBytes = 512
+	eventOverheadBytes = 256
+	// nodeInterval is the period over which a Node measures its commit rate and counts its backlogged shards.
+	nodeInterval = 250 * time.Millisecond
+	// The floor of background work lets rewrites meet the erasure deadline, and uploads and backfills outpace the log.
+	minBackgroundBytesPerSecond = 32 << 20
+	backgroundCommitRatio       = 2
+)
+
+// ComputeCost returns the charge for an entry of byteCount bytes. All sizes and rates in this package count charged bytes.
+func ComputeCost(byteCount, eventCount int) int64 {
+	return int64(byteCount + EntryOverheadBytes + max(eventCount, 1)*eventOverheadBytes)
+}
+
+// Node is the state that the queues of one node share. The zero value is ready, and safe for concurrent use.
+type Node struct {
+	// mutex guards all fields. It is taken after the lock of a Queue.
+	mutex             sync.Mutex
+	intervalStart     time.Time
+	current, previous nodeLoad
+	commitRate        float64
+	// backgroundTime is when the background work so far would have ended at the rate of its floor.
+	backgroundTime time.Time
+}
+
+// nodeLoad is what a Node counts in one interval.
+type nodeLoad struct {
+	committedBytes       int64
+	backloggedShardCount int
+	// sampleCount delays were measured, of which delayedCount exceeded their target.
+	sampleCount, delayedCount int
+}
+
+func (l nodeLoad) isCongested() bool {
+	return 2*l.delayedCount > l.sampleCount || l.backloggedShardCount > 0
+}
+
+// lockAt takes the mutex, and starts a new interval if one is due.
+func (n *Node) lockAt(now time.Time) {
+	n.mutex.Lock()
+	if elapsed := now.Sub(n.intervalStart); elapsed >= nodeInterval {
+		n.commitRate = float64(n.current.committedBytes) / elapsed.Seconds()
+		if n.intervalStart, n.previous, n.current = now, n.current, (nodeLoad{}); elapsed >= 2*nodeInterval {
+			n.previous = nodeLoad{}
+		}
+	}
+}
+
+// recordCommit counts applied entries, whichever replica admitted them.
+func (n *Node) recordCommit(now time.Time, byteCount int64) {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
+	n.current.committedBytes += byteCount
+}
+
+func (n *Node) recordSample(now time.Time, isDelayed bool) {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
+	if n.current.sampleCount++; isDelayed {
+		n.current.delayedCount++
+	}
+}
+
+// recordBacklog counts a backlogged shard, which last called it at previousTime. It returns that shard's
+// equal share of the node's commit rate, or of minRate if that is higher.
+func (n *Node) recordBacklog(now, previousTime time.Time, minRate float64) (bytesPerSecond float64) {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
+	if previousTime.Before(n.intervalStart) {
+		n.current.backloggedShardCount++
+	}
+	return max(n.commitRate, minRate) / float64(max(n.current.backloggedShardCount, n.previous.backloggedShardCount, 1))
+}
+
+// isCongested reports whether appends have recently queued on the node.
+func (n *Node) isCongested(now time.Time) bool {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
+	return n.previous.isCongested()
+}
+
+// Yield pauses a background task that has transferred byteCount bytes, if the node is congested and its background work
+// is above its floor. It returns early when the congestion or ctx ends. A nil Node never pauses.
+func (n *Node) Yield(ctx context.Context, byteCount int) {
+	if n == nil {
+		return
+	}
+	for deadline := n.chargeBackgroundWork(time.Now(), byteCount); ctx.Err() == nil && time.Now().Before(deadline) && n.isCongested(time.Now()); {
+		wait.Sleep(ctx, min(time.Until(deadline), nodeInterval))
+	}
+}
+
+// chargeBackgroundWork returns the time from which the node's background work is within its floor.
+func (n *Node) chargeBackgroundWork(now time.Time, byteCount int) time.Time {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
+	if earliest := now.Add(-TargetDelay); !n.previous.isCongested() || n.backgroundTime.Before(earliest) {
+		n.backgroundTime = earliest
+	}
+	floor := max(minBackgroundBytesPerSecond, backgroundCommitRatio*n.commitRate)
+	n.backgroundTime = n.backgroundTime.Add(time.Duration(float64(byteCount) / floor * float64(time.Second)))
+	return n.backgroundTime
+}

@@ -1,0 +1,313 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A source is interactive while it has at most interactiveEntryCount entries pending. Smaller entries may fill
+	// minInteractiveBytes, and larger ones only maxInteractiveBytes, except for a single one.
+	interactiveEntryCount = 4
+	minInteractiveBytes   = 16 << 10
+	maxInteractiveBytes   = 64 << 10
+	// maxGrantInteractiveBytes in flight make the further sources of a grant share its turn with its backlogs.
+	maxGrantInteractiveBytes = 128 << 10
+	// interactiveWindowFactor is the multiple of the window at which interactive sources wait too.
+	interactiveWindowFactor = 8
+	// A batch takes at most 1/minBatchCount of the window from backlogs, so that the stages of the log overlap.
+	minBatchCount = 4
+	// minTurnBytes and maxTurnBytes bound the quantum of the round-robin between grants.
+	minTurnBytes = 4 << 10
+	maxTurnBytes = 128 << 10
+)
+
+// Charge is an entry's part of a Queue. The caller sets the exported fields.
+type Charge struct {
+	// Bytes is at least the result of ComputeCost.
+	Bytes      int64
+	EventCount int
+	Grant      uint64
+	// IsUrgent lets the entry of an interactive source pass all others, whatever the window.
+	IsUrgent bool
+
+	// account and usage are set while the entry is in flight.
+	account *sourceAccount
+	usage   *grantAccount
+	isBulk  bool
+}
+
+// Item is an entry in a Queue.
+type Item interface{ GetCharge() *Charge }
+
+type sourceAccount struct {
+	// pendingBytes counts the entries that wait or are in flight.
+	pendingBytes int64
+}
+
+// Source is a sequence of entries that keep their order, such as a connection. The zero value is ready.
+type Source[T Item] struct {
+	sourceAccount
+	waiting []T
+	// grant is that of the entry with which the source was last scheduled.
+	grant uint64
+	// isScheduled is set while the source is in a list of its Queue.
+	isScheduled bool
+}
+
+// flow is the backlogged sources of one grant.
+type flow[T Item] struct {
+	grantAccount
+	sources []*Source[T]
+	// deficitBytes is what remains of the flow's turn. It is negative after an entry that exceeded it.
+	deficitBytes int64
+}
+
+// Queue holds the entries that wait for one replica's window. Urgent entries go first, then those of interactive
+// sources, and then the backlogs, by deficit round-robin between grants. It is not safe for concurrent use.
+type Queue[T Item] struct {
+	window              window
+	urgent, interactive []*Source[T]
+	// backlogged lists the flows with sources, the next to be served first.
+	backlogged []*flow[T]
+	flows      map[uint64]*flow[T]
+	// bulkBytes is the part of inFlightBytes that came from backlogs.
+	waitingBytes, inFlightBytes, bulkBytes int64
+	usage                                  usageInterval
+}
+
+// NewQueue returns the queue of one of node's shards.
+func NewQueue[T Item](node *Node) *Queue[T] {
+	return &Queue[T]{window: window{node: node, reservedBytes: minReservedBytes, slowStartBytes: initialWindowBytes}, flows: map[uint64]*flow[T]{}}
+}
+
+// Enqueue adds items, which it keeps, behind the waiting entries of source.
+func (q *Queue[T]) Enqueue(source *Source[T], items []T) {
+	q.addWaitingBytes(source, items, 1)
+	if len(source.waiting) == 0 {
+		source.waiting = items
+	} else {
+		source.waiting = append(source.waiting, items...)
+	}
+	if !source.isScheduled {
+		q.scheduleSource(source, false)
+	}
+}
+
+func (q *Queue[T]) addWaitingBytes(source *Source[T], items []T, sign int64) {
+	for _, item := range items {
+		source.pendingBytes += sign * item.GetCharge().Bytes
+		q.waitingBytes += sign * item.GetCharge().Bytes
+	}
+}
+
+func (q *Queue[T]) getFlow(grant uint64) *flow[T] {
+	found := q.flows[grant]
+	if found == nil {
+		found = &flow[T]{}
+		q.flows[grant] = found
+	}
+	return found
+}
+
+// computeInteractiveBytes returns how much an interactive source may have pending, in entries of entryBytes.
+func computeInteractiveBytes(entryBytes int64) int64 {
+	return max(min(interactiveEntryCount*entryBytes, maxInteractiveBytes), minInteractiveBytes, entryBytes)
+}
+
+func (q *Queue[T]) isInteractive(source *Source[T]) bool {
+	first := source.waiting[0].GetCharge()
+	return source.pendingBytes <= computeInteractiveBytes(first.Bytes) && (first.IsUrgent || q.getFlow(first.Grant).interactiveBytes < maxGrantInteractiveBytes)
+}
+
+// scheduleSource adds source, which is in no list, to the one for its first waiting entry. A backlog
+// ends only when it is empty; otherwise each upload would pass its last few entries as interactive, again and again.
+func (q *Queue[T]) scheduleSource(source *Source[T], isBacklog bool) {
+	if source.isScheduled = len(source.waiting) > 0; !source.isScheduled {
+		source.waiting = nil
+		return
+	}
+	first := source.waiting[0].GetCharge()
+	switch source.grant = first.Grant; {
+	case isBacklog || !q.isInteractive(source):
+		target := q.getFlow(first.Grant)
+		if target.sources = append(target.sources, source); !target.isBacklogged {
+			q.backlogged, target.isBacklogged = append(q.backlogged, target), true
+		}
+	case first.IsUrgent:
+		q.urgent = append(q.urgent, source)
+	default:
+		q.interactive = append(q.interactive, source)
+	}
+}
+
+// Withdraw removes and returns the waiting entries of source.
+func (q *Queue[T]) Withdraw(source *Source[T]) []T {
+	items := source.waiting
+	q.addWaitingBytes(source, items, -1)
+	source.waiting = nil
+	return items
+}
+
+// WithdrawAll removes and returns all waiting entries.
+func (q *Queue[T]) WithdrawAll() (items []T) {
+	sources := slices.Concat(q.urgent, q.interactive)
+	for _, backlog := range q.backlogged {
+		sources = append(sources, backlog.sources...)
+	}
+	for _, source := range sources {
+		items = append(items, q.Withdraw(source)...)
+	}
+	return items
+}
+
+// CanAdmit reports whether the window has room for a waiting entry.
+func (q *Queue[T]) CanAdmit() bool {
+	return len(q.urgent) > 0 || q.canAdmitInteractive() || q.canAdmitBulk()
+}
+
+func (q *Queue[T]) canAdmitInteractive() bool {
+	return len(q.interactive) > 0 && q.inFlightBytes-q.bulkBytes < interactiveWindowFactor*max(q.window.getSize(), initialWindowBytes)
+}
+
+func (q *Queue[T]) canAdmitBulk() bool { return len(q.backlogged) > 0 && !q.IsWindowFull() }
+
+// IsWindowFull reports whether a backlog would wait.
+func (q *Queue[T]) IsWindowFull() bool { return q.countFreeBytes() <= 0 }
+
+// countFreeBytes returns the room for backlogs. Interactive entries cannot take the reserved part of the window.
+func (q *Queue[T]) countFreeBytes() int64 {
+	limitBytes, reservedBytes := q.window.getLimits()
+	return max(limitBytes-q.inFlightBytes, reservedBytes-q.bulkBytes)
+}
+
+// Batch is the entries of one admission.
+type Batch[T Item] struct {
+	Items []T
+	// MaxBytes and MaxEvents are soft limits, which the caller sets.
+	MaxBytes  int64
+	MaxEvents int
+
+	ByteCount  int64
+	EventCount int
+	Ticket     Ticket
+}
+
+func (b *Batch[T]) isFull() bool { return b.ByteCount >= b.MaxBytes || b.EventCount >= b.MaxEvents }
+
+// Admit replaces the content of batch by the next entries. Each is in flight until its Release.
+func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
+	q.advanceUsage(now)
+	batch.Items, batch.ByteCount, batch.EventCount = batch.Items[:0], 0, 0
+	if batch.Ticket = (Ticket{admittedAt: now}); !q.IsWindowFull() {
+		batch.Ticket.probeNumber = q.window.probeNumber
+	}
+	for len(q.urgent) > 0 && !batch.isFull() {
+		q.admitInteractive(popFront(&q.urgent), batch)
+	}
+	for q.canAdmitInteractive() && !batch.isFull() {
+		q.admitInteractive(popFront(&q.interactive), batch)
+	}
+	bulkLimit := max(q.window.getSize()/minBatchCount, minTurnBytes)
+	for end := batch.ByteCount + bulkLimit; q.canAdmitBulk() && !batch.isFull() && batch.ByteCount < end; {
+		q.admitBulk(batch, min(max(q.window.getSize()/int64(len(q.backlogged)), minTurnBytes), bulkLimit, maxTurnBytes))
+	}
+	if len(q.backlogged) > 0 && q.IsWindowFull() || len(q.interactive) > 0 && !q.canAdmitInteractive() {
+		q.usage.recordBacklog(now)
+		q.window.recordBacklog(now)
+	}
+	batch.Ticket.batchBytes, batch.Ticket.inFlightBytes = batch.ByteCount, q.inFlightBytes
+}
+
+func popFront[T any](list *[]*T) *T {
+	first := (*list)[0]
+	(*list)[0], *list = nil, (*list)[1:]
+	return first
+}
+
+func (q *Queue[T]) admitInteractive(source *Source[T], batch *Batch[T]) {
+	if len(source.waiting) > 0 && q.isInteractive(source) {
+		q.admitEntries(source, batch, maxInteractiveBytes, false)
+	}
+	q.scheduleSource(source, false)
+}
+
+// admitBulk gives the first source of the first flow its turn.
+func (q *Queue[T]) admitBulk(batch *Batch[T], turnBytes int64) {
+	current := q.backlogged[0]
+	if current.deficitBytes <= 0 {
+		current.deficitBytes += turnBytes
+	}
+	if current.deficitBytes > 0 {
+		source := popFront(&current.sources)
+		current.deficitBytes -= q.admitEntries(source, batch, min(current.deficitBytes, q.countFreeBytes()), true)
+		q.scheduleSource(source, true)
+	}
+	if current.isBacklogged = len(current.sources) > 0; !current.isBacklogged {
+		popFront(&q.backlogged).deficitBytes = min(current.deficitBytes, 0)
+	} else if current.deficitBytes <= 0 {
+		popFront(&q.backlogged)
+		q.backlogged = append(q.backlogged, current)
+	}
+}
+
+// admitEntries moves the leading entries of source that have its grant to batch, until they reach maxBytes.
+func (q *Queue[T]) admitEntries(source *Source[T], batch *Batch[T], maxBytes int64, isBulk bool) (byteCount int64) {
+	usage, count := &q.getFlow(source.grant).grantAccount, 0
+	for ; count < len(source.waiting) && byteCount < maxBytes; count++ {
+		charge := source.waiting[count].GetCharge()
+		if charge.Grant != source.grant {
+			break
+		}
+		charge.account, charge.usage, charge.isBulk = &source.sourceAccount, usage, isBulk
+		byteCount, batch.EventCount = byteCount+charge.Bytes, batch.EventCount+charge.EventCount
+	}
+	batch.Items, source.waiting = append(batch.Items, source.waiting[:count]...), source.waiting[count:]
+	batch.ByteCount, q.waitingBytes = batch.ByteCount+byteCount, q.waitingBytes-byteCount
+	q.addInFlightBytes(usage, byteCount, isBulk)
+	return byteCount
+}
+
+func (q *Queue[T]) addInFlightBytes(usage *grantAccount, byteCount int64, isBulk bool) {
+	q.inFlightBytes, usage.inFlightBytes = q.inFlightBytes+byteCount, usage.inFlightBytes+byteCount
+	if isBulk {
+		q.bulkBytes += byteCount
+	} else {
+		usage.interactiveBytes += byteCount
+	}
+}
+
+// Release ends the flight of an entry that was submitted to the log.
+func (q *Queue[T]) Release(charge *Charge) {
+	q.endFlight(charge)
+	charge.usage.submittedBytes += charge.Bytes
+	charge.usage.submittedEventCount += charge.EventCount
+}
+
+// Reject ends the flight of an entry that failed its checks, and removes it from the ticket of its batch. It does not
+// count as the usage of its grant, which it may have forged.
+func (q *Queue[T]) Reject(charge *Charge, ticket *Ticket) {
+	q.endFlight(charge)
+	ticket.batchBytes, ticket.inFlightBytes = ticket.batchBytes-charge.Bytes, ticket.inFlightBytes-charge.Bytes
+}
+
+func (q *Queue[T]) endFlight(charge *Charge) {
+	q.addInFlightBytes(charge.usage, -charge.Bytes, charge.isBulk)
+	charge.account.pendingBytes -= charge.Bytes
+}
+
+// RecordSample takes the delay of the batch with ticket, whose last entry wasApplied or has failed. A failure counts
+// only if it was slow, as after a timeout. It then shrinks the window, which bounds the copies that writers resend.
+func (q *Queue[T]) RecordSample(now time.Time, ticket Ticket, wasApplied bool) {
+	if wasApplied {
+		q.window.recordSample(now, ticket, q.inFlightBytes)
+	} else if now.Sub(ticket.admittedAt) > rateDecayTime {
+		q.window.rate, q.window.slowStartBytes = q.window.rate/2, 0
+	}
+}
+
+// RecordCommit counts byteCount applied bytes of any replica's entries. timestamp is their log time.
+func (q *Queue[T]) RecordCommit(now time.Time, byteCount, timestamp int64) {
+	q.window.node.recordCommit(now, byteCount)
+	q.window.advancePeriod(now, timestamp)
+}

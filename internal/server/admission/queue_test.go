@@ -1,0 +1,153 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const entryBytes = 1500
+
+func (c *Charge) GetCharge() *Charge { return c }
+
+func enqueueEntries(q *Queue[*Charge], source *Source[*Charge], template Charge, count int) {
+	for range count {
+		q.Enqueue(source, []*Charge{new(template)})
+	}
+}
+
+func admitAll(q *Queue[*Charge], now time.Time) (batches []Batch[*Charge]) {
+	for q.CanAdmit() {
+		batch := Batch[*Charge]{MaxBytes: math.MaxInt64, MaxEvents: math.MaxInt}
+		q.Admit(now, &batch)
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+// upload keeps a backlog in queue.
+type upload struct {
+	Source[*Charge]
+	queue    *Queue[*Charge]
+	template Charge
+}
+
+// bottleneck is a FIFO server that the queues of uploads share.
+type bottleneck struct {
+	bytesPerSecond float64
+	baseDelay      time.Duration
+	uploads        []*upload
+	now, busyUntil time.Time
+	completions    map[time.Time][]func()
+	// savedBytes, by grant, and maxDelay belong to the latest runFor.
+	savedBytes map[uint64]float64
+	maxDelay   time.Duration
+}
+
+// runFor returns the utilization.
+func (b *bottleneck) runFor(duration time.Duration) (utilization float64) {
+	b.savedBytes, b.maxDelay = map[uint64]float64{}, 0
+	for end := b.now.Add(duration); b.now.Before(end); b.now = b.now.Add(time.Millisecond) {
+		for _, complete := range b.completions[b.now] {
+			complete()
+		}
+		delete(b.completions, b.now)
+		for _, u := range b.uploads {
+			credit := u.queue.ComputeCredit(&u.Source, u.template.Bytes)
+			enqueueEntries(u.queue, &u.Source, u.template, int(credit.EntryCount)-int(u.pendingBytes/u.template.Bytes))
+			for _, batch := range admitAll(u.queue, b.now) {
+				b.serveBatch(u.queue, batch)
+			}
+		}
+	}
+	for _, byteCount := range b.savedBytes {
+		utilization += byteCount / b.bytesPerSecond / duration.Seconds()
+	}
+	return utilization
+}
+
+func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
+	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0) + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
+	endTime := b.busyUntil.Add(b.baseDelay).Round(time.Millisecond)
+	b.completions[endTime] = append(b.completions[endTime], func() {
+		for _, charge := range batch.Items {
+			q.Release(charge)
+			b.savedBytes[charge.Grant] += float64(charge.Bytes)
+		}
+		q.RecordSample(b.now, batch.Ticket, true)
+		q.RecordCommit(b.now, batch.ByteCount, b.now.UnixMicro())
+		b.maxDelay = max(b.maxDelay, b.now.Sub(batch.Ticket.admittedAt))
+	})
+}
+
+func newBottleneck(uploads ...*upload) *bottleneck {
+	return &bottleneck{bytesPerSecond: 10e6, baseDelay: 4 * time.Millisecond, uploads: uploads, now: time.Unix(1e9, 0), completions: map[time.Time][]func(){}}
+}
+
+func TestWindowFillsTheBottleneckWithAShortQueueAsItChanges(t *testing.T) {
+	b := newBottleneck()
+	for grant := range uint64(3) {
+		b.uploads = append(b.uploads, &upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes, Grant: grant}})
+	}
+	for _, path := range []bottleneck{{bytesPerSecond: 20e6, baseDelay: 4e6}, {bytesPerSecond: 3e6, baseDelay: 4e6}, {bytesPerSecond: 10e6, baseDelay: 60e6}, {bytesPerSecond: 20e6, baseDelay: 4e6}} {
+		b.bytesPerSecond, b.baseDelay = path.bytesPerSecond, path.baseDelay
+		b.runFor(2 * probeInterval)
+		if utilization := b.runFor(5 * probeInterval); utilization < 0.9 || b.maxDelay-b.baseDelay > 2*max(TargetDelay, b.baseDelay) {
+			t.Errorf("at %.0f bytes per second and a base delay of %s, utilization is %.2f and the longest delay %s", b.bytesPerSecond, b.baseDelay, utilization, b.maxDelay)
+		}
+	}
+}
+
+func TestSharesAreEqualBetweenShardsAndThenBetweenGrants(t *testing.T) {
+	var node Node
+	crowded, other := NewQueue[*Charge](&node), NewQueue[*Charge](&node)
+	b := newBottleneck(&upload{queue: crowded, template: Charge{Bytes: 4 * entryBytes, Grant: 1}})
+	for range 8 {
+		b.uploads = append(b.uploads, &upload{queue: crowded, template: Charge{Bytes: entryBytes, Grant: 2}})
+	}
+	b.runFor(3 * time.Second)
+	b.uploads = append(b.uploads, &upload{queue: other, template: Charge{Bytes: entryBytes, Grant: 3}})
+	b.runFor(3 * time.Second)
+	b.runFor(10 * time.Second)
+	for grant, expected := range map[uint64]float64{1: 0.25, 2: 0.25, 3: 0.5} {
+		if share := b.savedBytes[grant] / b.bytesPerSecond / 10; math.Abs(share-expected) > expected/4 {
+			t.Errorf("grant %d has a share of %.2f, expected %.2f", grant, share, expected)
+		}
+	}
+}
+
+func TestInteractiveEntryPassesABacklogAndARevocationPassesBoth(t *testing.T) {
+	q, now := NewQueue[*Charge](&Node{}), time.Unix(1e9, 0)
+	isAdmitted := func(template Charge, count int) bool {
+		enqueueEntries(q, &Source[*Charge]{}, template, count)
+		return slices.ContainsFunc(admitAll(q, now), func(batch Batch[*Charge]) bool { return batch.Items[0].Grant == template.Grant })
+	}
+	if !isAdmitted(Charge{Bytes: entryBytes, Grant: 1}, 1000) || !q.IsWindowFull() || !isAdmitted(Charge{Bytes: entryBytes, Grant: 1}, 1) {
+		t.Fatal("a single entry did not pass the backlog of its grant")
+	}
+	for grant := uint64(2); isAdmitted(Charge{Bytes: entryBytes, Grant: grant}, 1); grant++ {
+		if grant > 1000 {
+			t.Fatalf("a stalled shard has admitted %d interactive entries", grant)
+		}
+	}
+	if !isAdmitted(Charge{Bytes: entryBytes, Grant: 1, IsUrgent: true}, 1) {
+		t.Fatal("a revocation waits")
+	}
+}
+
+func TestBackgroundWorkKeepsItsFloorOnlyWhileTheNodeIsCongested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var node Node
+		node.recordSample(time.Now(), true)
+		time.Sleep(nodeInterval)
+		for _, expected := range []time.Duration{time.Second/8 - TargetDelay, 0} {
+			startTime := time.Now()
+			if node.Yield(t.Context(), minBackgroundBytesPerSecond/8); time.Since(startTime) != expected {
+				t.Errorf("Yield took %s, expected %s", time.Since(startTime), expected)
+			}
+			time.Sleep(nodeInterval)
+		}
+	})
+}

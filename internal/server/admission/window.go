@@ -1,0 +1,121 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// TargetDelay is the queueing delay that backlogs may cause, unless the delay without a queue is longer.
+	TargetDelay = 20 * time.Millisecond
+	// reservedDelay is the part of TargetDelay for which each backlogged replica may use the node's whole commit rate.
+	reservedDelay = TargetDelay / 6
+	// minReservedBytes applies to the backlogged shards of a node together.
+	minReservedBytes = 4 << 10
+	// A shard without a backlog for restartTime starts the next with initialWindowBytes, and multiplies
+	// that by slowStartGain in each round trip until a queue forms.
+	restartTime        = time.Second
+	initialWindowBytes = 64 << 10
+	slowStartGain      = 3
+	// rateDecayTime is the time constant with which the rate follows lower samples. A stall therefore costs little of the window.
+	rateDecayTime = 250 * time.Millisecond
+	// probeInterval is the period, in log time, in which the delay without a queue is measured again.
+	probeInterval = 2 * time.Second
+	maxProbeCount = 3
+)
+
+// Ticket records the state in which a batch was admitted.
+type Ticket struct {
+	admittedAt time.Time
+	// inFlightBytes includes batchBytes.
+	batchBytes, inFlightBytes int64
+	// probeNumber is window.probeNumber if the window had drained, and otherwise 0.
+	probeNumber int
+}
+
+// window sizes the bytes that one replica of one shard has between admission and apply:
+//
+//	size = rate × (baseDelay + target/2) + reservedBytes
+//
+// The first term alone would shrink at any longer delay. The second is equal for all backlogged replicas and
+// shards of a bottleneck, so their rates converge without any message between them.
+type window struct {
+	node *Node
+	// rate is the smoothed throughput of this replica's own entries, in bytes per second.
+	rate      float64
+	sampledAt time.Time
+	// delay is the latest sample. baseDelay is the recent minimum, and periodMinDelay that of the current period.
+	delay, baseDelay, periodMinDelay time.Duration
+	reservedBytes                    int64
+	// slowStartBytes is a lower bound of the size. It is 0 once a queue has formed.
+	slowStartBytes int64
+	// backloggedAt is the last time at which an entry waited for the window.
+	backloggedAt time.Time
+
+	period      int64
+	periodStart time.Time
+	// probeNumber counts the probes of a drain from 1, and is otherwise 0. A drain halves the rate until a
+	// probe has measured the delay without a queue.
+	probeNumber int
+}
+
+// getTargetDelay grows with the base delay, because the jitter of a path does.
+func (w *window) getTargetDelay() time.Duration { return max(TargetDelay, w.baseDelay) }
+
+func (w *window) getSize() int64 {
+	return max(int64(w.rate*(w.baseDelay+w.getTargetDelay()/2).Seconds())+w.reservedBytes, w.slowStartBytes)
+}
+
+// getLimits returns the size and its reserved part. A drain reserves only enough for one entry.
+func (w *window) getLimits() (limitBytes, reservedBytes int64) {
+	if w.probeNumber > 0 {
+		return int64(w.rate * w.baseDelay.Seconds() / 2), 1
+	}
+	return w.getSize(), w.reservedBytes
+}
+
+func (w *window) recordBacklog(now time.Time) {
+	share := w.node.recordBacklog(now, w.backloggedAt, minReservedBytes/reservedDelay.Seconds())
+	w.backloggedAt, w.reservedBytes = now, int64(share*reservedDelay.Seconds())
+}
+
+// recordSample takes the delay of a batch that has left the window, in which remainingBytes stay.
+func (w *window) recordSample(now time.Time, ticket Ticket, remainingBytes int64) {
+	w.delay = max(now.Sub(ticket.admittedAt), time.Microsecond)
+	w.periodMinDelay = min(cmp.Or(w.periodMinDelay, w.delay), w.delay)
+	if w.baseDelay = min(cmp.Or(w.baseDelay, w.delay), w.delay); w.probeNumber > 0 && ticket.probeNumber == w.probeNumber {
+		// A longer delay may be the rest of another replica's queue.
+		if w.probeNumber++; w.probeNumber > maxProbeCount || w.periodMinDelay-w.baseDelay < w.getTargetDelay()/4 {
+			w.baseDelay, w.probeNumber = w.periodMinDelay, 0
+		}
+	}
+	switch {
+	case now.Sub(w.backloggedAt) > restartTime+w.delay:
+		w.slowStartBytes = initialWindowBytes
+	case w.delay-w.baseDelay > w.getTargetDelay()/2:
+		w.slowStartBytes = 0
+	case w.slowStartBytes > 0:
+		w.slowStartBytes = max(w.slowStartBytes, slowStartGain*ticket.inFlightBytes)
+		w.rate = max(w.rate, float64(ticket.inFlightBytes)/w.delay.Seconds())
+	}
+	// This is Little's law. The first of several batches that travel together had nothing ahead of it.
+	sample, timeConstant := float64(max(ticket.inFlightBytes, ticket.batchBytes+remainingBytes))/w.delay.Seconds(), rateDecayTime
+	if sample > w.rate {
+		timeConstant = w.baseDelay + TargetDelay
+	}
+	w.rate += (sample - w.rate) * min(now.Sub(w.sampledAt).Seconds()/timeConstant.Seconds(), w.delay.Seconds()/timeConstant.Seconds(), 0.5)
+	w.sampledAt = now
+	w.node.recordSample(now, w.delay-w.baseDelay > w.getTargetDelay())
+}
+
+// advancePeriod expires the base delay at each multiple of probeInterval in log time. All replicas, and all
+// shards of a node, therefore drain together; otherwise each would take the others' queue for its base delay.
+func (w *window) advancePeriod(now time.Time, timestamp int64) {
+	// Log time stands still after it has jumped ahead.
+	if period := timestamp / probeInterval.Microseconds(); period != w.period || now.Sub(w.periodStart) > 2*probeInterval {
+		if w.probeNumber = 1; now.Sub(w.backloggedAt) > w.delay+nodeInterval {
+			w.baseDelay, w.probeNumber = cmp.Or(w.periodMinDelay, w.baseDelay), 0
+		}
+		w.period, w.periodStart, w.periodMinDelay = period, now, 0
+	}
+}
