@@ -8,7 +8,7 @@ import (
 const (
 	// A source is interactive while it has at most interactiveEntryCount entries pending. Smaller entries may fill
 	// minInteractiveBytes, and larger ones only maxInteractiveBytes, except for a single one.
-	interactiveEntryCount = 4
+	interactiveEntryCount = 8
 	minInteractiveBytes   = 16 << 10
 	maxInteractiveBytes   = 64 << 10
 	// maxGrantInteractiveBytes in flight make the further sources of a grant share its turn with its backlogs.

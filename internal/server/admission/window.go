@@ -54,7 +54,7 @@ type window struct {
 
 	period      int64
 	periodStart time.Time
-	// probeNumber counts the probes of a drain from 1, and is otherwise 0. A drain halves the rate until a
+	// probeNumber counts the probes of a drain from 1, and is otherwise 0. A drain lowers the rate until a
 	// probe has measured the delay without a queue.
 	probeNumber int
 }
@@ -69,7 +69,7 @@ func (w *window) getSize() int64 {
 // getLimits returns the size and its reserved part. A drain reserves only enough for one entry.
 func (w *window) getLimits() (limitBytes, reservedBytes int64) {
 	if w.probeNumber > 0 {
-		return int64(w.rate * w.baseDelay.Seconds() / 2), 1
+		return int64(w.rate * w.baseDelay.Seconds() * 2 / 3), 1
 	}
 	return w.getSize(), w.reservedBytes
 }
