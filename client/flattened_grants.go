@@ -102,3 +102,20 @@ func (c *Client) planCopyRevocations(ctx context.Context, shard entry.ShardName,
 	}
 	return entries, err
 }
+
+// omitLinkedCopies removes the entries for the copies that the root keys' revocation of key ends. They would be
+// refused if a node forwarded that revocation first.
+func (c *Client) omitLinkedCopies(ctx context.Context, shard entry.ShardName, key entry.PublicKey, entries []entry.Entry) ([]entry.Entry, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	state, err := c.GetConfirmedVerifier(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	isTarget := map[uint64]bool{}
+	for _, grant := range state.GetRevocations().ListRevocationTargets(key, entry.PublicKey{}, state.GetTimestamp()) {
+		isTarget[grant.Position] = true
+	}
+	return slices.DeleteFunc(entries, func(planned entry.Entry) bool { return isTarget[planned.Revoke.Grant] }), nil
+}

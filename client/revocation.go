@@ -218,7 +218,11 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 	}
 	for index, shard := range shards {
 		if failures[index] == nil {
-			planned[shard] = slices.Concat(planned[shard], entries[index])
+			copies, err := c.omitLinkedCopies(ctx, shard, key, planned[shard])
+			if err != nil {
+				return nil, err
+			}
+			planned[shard] = slices.Concat(copies, entries[index])
 		}
 	}
 	return planned, nil

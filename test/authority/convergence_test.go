@@ -205,6 +205,10 @@ func TestRevokingABrokerEndsTheFlattenedCopiesOfItsScanners(t *testing.T) {
 	f.MustRun("", "checkpoint", "nl")
 	f.MustRun("", "upgrade", "finalize", "nl")
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("second-broker"))
+	// A copy's own revoke entry would be refused whenever the forwarded revocation arrives first.
+	if planned := testutil.Must(f.Client.PlanRootRevocation(harness.NewContext(t), "nl/*", f.getSigner("third-broker").GetPublicKey()))["nl/rtm"]; len(planned) != 1 || planned[0].Kind != entry.KindRevokeKey {
+		t.Fatalf("got %d entries for nl/rtm, expected only the key's revocation", len(planned))
+	}
 	f.runAsRoot("revoke", "nl/*", "--public-key", f.getKey("third-broker"))
 	f.requireGrantCounts("nl/rtm", map[string]int{"second-scanner": 0, "third-scanner": 0, "inspector": 1})
 	f.requireRefusal("key_revoked", "admin", "grant", "nl", "--public-key", f.getKey("second-broker"), "--subject", "broker", "--allow", "append")

@@ -242,7 +242,7 @@ func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
 		}
 	}
 
-	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir()})
 	viewMetricsAddress, err := cluster.Ports.AllocateAddress()
 	if err != nil {
 		t.Fatal(err)
