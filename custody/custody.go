@@ -28,14 +28,15 @@ const (
 // NewDefinition returns the view's definition.
 func NewDefinition() view.Definition {
 	return view.Definition{
-		Name:         Name,
-		Version:      Version,
-		Reduce:       reduceEvent,
-		ReduceErased: true,
-		GetRetention: getRetention,
-		MinRetention: EndedRetention,
-		IsPinned:     hasLateFinalEvent,
-		NewIndex:     func() view.Index { return &index{} },
+		Name:          Name,
+		Version:       Version,
+		Reduce:        reduceEvent,
+		ReduceErased:  true,
+		GetRetention:  getRetention,
+		MinRetention:  EndedRetention,
+		IsPinned:      hasLateFinalEvent,
+		LocatePayload: locateLastPayload,
+		NewIndex:      func() view.Index { return &index{} },
 	}
 }
 
@@ -81,7 +82,7 @@ func (s *state) updateHeader(event *view.Event, parsed *statement) (isFirstParen
 		s.eventCount++
 		s.lastPosition, s.lastTime = event.Position, event.Timestamp.UnixMicro()
 		// The type is only read, and a conversion would allocate.
-		s.lastType, s.lastPayload = unsafe.Slice(unsafe.StringData(event.Type), len(event.Type)), event.Payload
+		s.lastType, s.lastPayload = unsafe.Slice(unsafe.StringData(event.Type), len(event.Type)), view.StoredPayload{Data: event.Payload}
 	}
 	return isFirstParentEvent
 }

@@ -30,7 +30,7 @@ func (r *historyReducer) AddEvent(event *view.Event) {
 	if s.updateHeader(event, &parsed) {
 		s.facts = appendAddressFact(s.facts, firstParentEvent, parsed.order.logTime, parsed.order.address)
 	}
-	s.lastType, s.lastPayload = bytes.Clone(s.lastType), bytes.Clone(s.lastPayload)
+	s.lastType, s.lastPayload.Data = bytes.Clone(s.lastType), bytes.Clone(s.lastPayload.Data)
 	for _, claim := range parsed.claims[:parsed.claimCount] {
 		s.facts = parsed.appendFact(s.facts, claim.kind, claim.value)
 	}

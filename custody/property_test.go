@@ -269,8 +269,13 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	}
 	m.checkpoint = m.Log.AppendCheckpoint()
 	m.Publish()
-	// The attestation is the next entry.
-	testutil.Must(m.views[0].Get(t.Context(), viewtest.Shard, nil, m.checkpoint+1))
+	// The attestation of the states is the last entry. That of the payloads may precede it.
+	for position := m.checkpoint + 1; ; position++ {
+		testutil.Must(m.views[0].Get(t.Context(), viewtest.Shard, nil, position))
+		if testutil.Must(entry.Decode(m.Log.GetRecord(position).Data)).Attest.ViewName == Name {
+			return
+		}
+	}
 }
 
 func (m *custodyMachine) startViews(t *rapid.T) {

@@ -155,7 +155,7 @@ func (c completeRows) readShipments(ctx context.Context, v *view.View, shard ent
 		if hasAllFacts {
 			return c.readRows(ctx, v, shard, keys, rows.position)
 		}
-		stored, _, _, err := ReadStoredRows(ctx, v, shard, keys, ReadOptions{MinPosition: rows.position, IsExactPosition: true}, math.MaxInt)
+		stored, _, _, err := readCurrentRows(ctx, v, shard, keys, ReadOptions{MinPosition: rows.position, IsExactPosition: true}, math.MaxInt, nil)
 		return []StoredRows{stored}, err
 	})
 	return shipments, rows.position, err

@@ -156,7 +156,7 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) 
 	if local, isLocal := r.Source.(viewSource); isLocal && len(r.Queries) == 1 {
 		// One frozen read of a local shard covers all levels.
 		r.unpinPositions()
-		merger, rows, err := loadShipments(ctx, local.view, r.Queries[0].Shard, []string{key}, ReadOptions{MinPosition: r.Queries[0].MinPosition, followsQuantities: true})
+		merger, rows, err := loadShipments(ctx, local.view, r.Queries[0].Shard, []string{key}, ReadOptions{MinPosition: r.Queries[0].MinPosition, followsQuantities: true, needsPayloads: true})
 		r.Queries[0].PinPosition(rows.position)
 		return merger, err
 	}

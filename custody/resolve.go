@@ -238,7 +238,7 @@ func (r *resolver) listAncestry(key string) []string {
 // buildShipment returns the holder, the container and the last event of a row.
 func (r *resolver) buildShipment(key string, own *state) *Shipment {
 	shipment := &Shipment{
-		EventCount: own.eventCount, LastPosition: own.lastPosition, LastType: string(own.lastType), LastPayload: own.lastPayload,
+		EventCount: own.eventCount, LastPosition: own.lastPosition, LastType: string(own.lastType), LastPayload: own.lastPayload.Data,
 	}
 	if own.eventCount != 0 {
 		shipment.LastTime = convertTime(own.lastTime)

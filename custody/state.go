@@ -6,6 +6,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // state is a decoded row. Its slices alias the encoding. Most events change neither holds nor
@@ -22,9 +23,10 @@ type state struct {
 	presentTime, finalTime   uint64
 	eventCount, lastPosition uint64
 	// lastTime is in Unix microseconds.
-	lastTime              int64
-	lastType, lastPayload []byte
-	facts                 factList
+	lastTime    int64
+	lastType    []byte
+	lastPayload view.StoredPayload
+	facts       factList
 	// shardFacts has the facts of each row that this state merges. It is not encoded, and nil outside a mergedRow.
 	shardFacts []shardFacts
 }
@@ -44,7 +46,7 @@ func (s *state) appendHeader(buffer []byte) []byte {
 	}
 	// A varint of these times would also take 8 bytes, and be slower.
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.presentTime), uint64(s.lastTime))
-	return codec.AppendBytes(codec.AppendBytes(buffer, s.lastType), s.lastPayload)
+	return s.lastPayload.AppendEncoding(codec.AppendBytes(buffer, s.lastType))
 }
 
 // readRetentionFields reads only an encoded state's phase and the length of its holds.
@@ -60,14 +62,31 @@ func decodeState(encoded []byte) (s state, err error) {
 	if len(encoded) == 0 {
 		return s, nil
 	}
+	offset, err := s.decodeLeadingFields(encoded)
+	if err == nil {
+		s.lastPayload, s.facts, err = view.DecodeStoredPayload(encoded[offset:])
+	}
+	if err != nil {
+		return state{}, fmt.Errorf("decode custody state: %w", err)
+	}
+	return s, nil
+}
+
+// locateLastPayload is the view.Definition's LocatePayload.
+func locateLastPayload(encoded []byte) (offset int, position uint64) {
+	var s state
+	if offset, err := s.decodeLeadingFields(encoded); err == nil {
+		return offset, s.lastPosition
+	}
+	return 0, 0
+}
+
+// decodeLeadingFields decodes the fields before lastPayload, and returns its offset.
+func (s *state) decodeLeadingFields(encoded []byte) (offset int, _ error) {
 	input := codec.NewReader(encoded)
 	s.phase, s.holds, s.mayBeParent = phase(input.ReadUvarint()), input.ReadBytes(), input.ReadBool()
 	s.finalTime, s.eventCount, s.lastPosition = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
 	s.presentTime, s.lastTime = uint64(input.ReadInt64()), input.ReadInt64()
-	s.lastType, s.lastPayload = input.ReadBytes(), input.ReadBytes()
-	if err := input.GetError(); err != nil {
-		return state{}, fmt.Errorf("decode custody state: %w", err)
-	}
-	s.facts = encoded[input.GetOffset():]
-	return s, nil
+	s.lastType = input.ReadBytes()
+	return input.GetOffset(), input.GetError()
 }

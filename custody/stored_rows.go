@@ -40,12 +40,15 @@ type ReadOptions struct {
 
 	// followsQuantities is that of the Merger of loadShipments.
 	followsQuantities bool
+	// needsPayloads fetches the last payloads that the view still lacks.
+	needsPayloads bool
 }
 
 // ReadStoredRows returns the rows of every spelling of the first keyCount keys, and their position.
 // It stops after the key with which they reach maxBytes. It waits and fails like [GetShipment].
 func ReadStoredRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions, maxBytes int) (result StoredRows, keyCount int, position uint64, err error) {
 	if !options.ListsChildren {
+		options.needsPayloads = true
 		return readCurrentRows(ctx, v, shard, keys, options, maxBytes, nil)
 	}
 	for {
@@ -123,10 +126,10 @@ func (r *StoredRow) getSize() int {
 
 func removeLastPayload(encoded []byte) []byte {
 	decoded, err := decodeState(encoded)
-	if err != nil || len(decoded.lastPayload) == 0 {
+	if err != nil || len(decoded.lastPayload.Data) == 0 && !decoded.lastPayload.IsMissing() {
 		return encoded
 	}
-	decoded.lastPayload = nil
+	decoded.lastPayload = view.StoredPayload{}
 	return append(decoded.appendHeader(nil), decoded.facts...)
 }
 
@@ -156,6 +159,29 @@ type rowSet struct {
 // readFrozen calls read, which adds keys, like [view.View.ReadRows]. It then adds to their rows
 // what expired ones had, and replaces those that do not satisfy s.options.
 func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.Reader) error) error {
+	for {
+		if err := s.readStates(ctx, v, read); err != nil || !s.options.needsPayloads {
+			return err
+		}
+		// The caller lists the rows again, with their payloads.
+		s.isFromHistory = s.isFromHistory || s.lacksPayload()
+		if mustRepeat, err := v.LoadPayloads(ctx, s.shard, s.rows); err != nil || !mustRepeat {
+			return err
+		}
+	}
+}
+
+func (s *rowSet) lacksPayload() bool {
+	for _, row := range s.rows {
+		if decoded, _ := decodeState(row.State); decoded.lastPayload.IsMissing() {
+			return true
+		}
+	}
+	return false
+}
+
+// readStates is readFrozen without fetching payloads.
+func (s *rowSet) readStates(ctx context.Context, v *view.View, read func(*view.Reader) error) error {
 	positions, err := v.ReadRows(ctx, view.Positions{s.shard: s.options.MinPosition}, func(reader *view.Reader) error {
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
 		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}

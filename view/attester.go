@@ -41,6 +41,10 @@ type attester struct {
 	// supersede ends it. They belong to the shard's goroutine.
 	superseded context.Context
 	supersede  context.CancelFunc
+	// untilNextRequest is that of the captures since the last requested checkpoint, and
+	// signalRequest ends it. They belong to the shard's goroutine.
+	untilNextRequest context.Context
+	signalRequest    context.CancelFunc
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -68,6 +72,7 @@ func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stre
 	}
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	a.superseded, a.supersede = context.WithCancel(a.ctx)
+	a.untilNextRequest, a.signalRequest = context.WithCancel(a.ctx)
 	return a, nil
 }
 
@@ -102,6 +107,11 @@ func (a *attester) captureCheckpoint(record *client.Record) {
 		return
 	}
 	pending := a.shard.captureSnapshot(record)
+	if isRequestedOrTimed(previous, a.lastCheckpoint) {
+		a.signalRequest()
+		a.untilNextRequest, a.signalRequest = context.WithCancel(a.ctx)
+	}
+	pending.untilNextRequest = a.untilNextRequest
 	if len(pending.rebuilds) != 0 {
 		pending.superseded = a.superseded
 	} else {
@@ -160,63 +170,31 @@ func (a *attester) publishQueued() {
 }
 
 func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
-	shard, manifest := a.shard, &pending.manifest
-	grant := findAttesterGrant(a.stream, shard.source.GetPublicKey())
+	grant := findAttesterGrant(a.stream, a.shard.source.GetPublicKey())
 	if grant == 0 {
 		return nil
 	}
 	if err := pending.rebuildRows(); err != nil {
 		return err
 	}
-	upload, err := shard.source.OpenUpload(a.ctx, manifest)
+	upload, err := a.openUpload(pending)
+	if err == nil {
+		err = a.builder.completeManifest(a.ctx, pending, statePart, upload)
+	}
 	if err != nil {
 		return err
 	}
-	if err := a.builder.completeManifest(a.ctx, pending, &attesterUpload{a, upload, manifest.Checkpoint}); err != nil {
+	if len(a.builder.listUnstagedPages(pending, payloadPart)) == 0 {
+		// A view that finds the state part then finds this one too. A failure is retried below.
+		_ = upload.publishPart(a.ctx, grant, payloadPart)
+	}
+	if err := upload.publishPart(a.ctx, grant, statePart); err != nil {
 		return err
 	}
-	if err := shard.source.PublishSnapshot(a.ctx, grant, manifest, pending.encodeChunks); err != nil {
+	if err := upload.publishPart(pending.untilNextRequest, grant, payloadPart); pending.untilNextRequest.Err() == nil {
 		return err
 	}
-	shard.attestedCheckpoint.Store(manifest.Checkpoint)
-	shard.logger.Info("snapshot attested", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount(), "chunk_count", len(manifest.Chunks))
 	return nil
-}
-
-// errPreempted ends an upload in favor of a later one that starting views wait for.
-var errPreempted = errors.New("starting views wait for a later snapshot")
-
-// attesterUpload is the chunkUploader of one snapshot.
-type attesterUpload struct {
-	attester   *attester
-	upload     viewsource.Upload
-	checkpoint uint64
-}
-
-// getWorkerCount hurries any upload while views wait: an earlier one that was not preempted delays theirs.
-func (u *attesterUpload) getWorkerCount() int {
-	if u.upload.GetAwaitedCheckpoint() != 0 {
-		return awaitedWorkerCount
-	}
-	return 1
-}
-
-func (u *attesterUpload) newSink() chunkSink {
-	return preemptibleSink{newPacedUpload(u.upload, &u.attester.shard.appliedPosition), u.attester, u.checkpoint}
-}
-
-// preemptibleSink fails with errPreempted once views wait for a snapshot after checkpoint, and that is queued.
-type preemptibleSink struct {
-	*pacedUpload
-	attester   *attester
-	checkpoint uint64
-}
-
-func (s preemptibleSink) stageChunk(ctx context.Context, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error {
-	if awaited := s.upload.GetAwaitedCheckpoint(); awaited > s.checkpoint && !s.attester.wasPreempted && s.attester.skipToCheckpoint(awaited) {
-		return errPreempted
-	}
-	return s.pacedUpload.stageChunk(ctx, reference, chunk)
 }
 
 // skipToCheckpoint drops the queued snapshots before position, unless that would leave none.

@@ -71,9 +71,9 @@ func TestCaptureReleasesFinishedPagesOnlyWhenManyRowsHaveChanged(t *testing.T) {
 			store.Commit(position)
 		}
 		putRows(1)
-		pending := &pendingSnapshot{capture: store.StartCapture()}
+		pending := &pendingSnapshot{shard: &shardView{table: table{definition: &Definition{}}}, capture: store.StartCapture()}
 		putRows(2)
-		testutil.RequireNoError(t, new(snapshotBuilder).completeManifest(t.Context(), pending, chunkDiscarder{}))
+		testutil.RequireNoError(t, new(snapshotBuilder).completeManifest(t.Context(), pending, statePart, chunkDiscarder{}))
 		if _, err := pending.capture.ReadPage(0); !errors.Is(err, expected) || pending.manifest.GetRowCount() != uint64(rowCount) {
 			t.Errorf("with %d changed rows, the manifest has %d rows and ReadPage fails with %v, expected %v", rowCount, pending.manifest.GetRowCount(), err, expected)
 		}

@@ -14,11 +14,18 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 // pendingSnapshot is a capture at a checkpoint.
 type pendingSnapshot struct {
-	manifest  snapshot.Manifest
+	shard *shardView
+	// manifest is that of the state part.
+	manifest, payloadManifest snapshot.Manifest
+	isPublished               [partCount]bool
+	// untilNextRequest ends at the next checkpoint that views may wait for. A payload part that follows its state part yields to it.
+	untilNextRequest context.Context
+
 	capture   *rowstore.Capture
 	chainHash entry.Hash
 	// rebuilds replace the captured rows that were pending, whose states include erased events.
@@ -40,10 +47,13 @@ func (s *shardView) captureSnapshot(record *client.Record) *pendingSnapshot {
 		s.table.store.GetRow(keyHash, &row)
 		rebuilds[keyHash] = s.table.newRowRebuild(row, &stubTracker{})
 	}
-	return &pendingSnapshot{capture: s.table.store.StartCapture(), chainHash: record.ChainHash, rebuilds: rebuilds, expiredThrough: s.table.expiredThrough, manifest: snapshot.Manifest{
+	pending := &pendingSnapshot{shard: s, capture: s.table.store.StartCapture(), chainHash: record.ChainHash, rebuilds: rebuilds, expiredThrough: s.table.expiredThrough, manifest: snapshot.Manifest{
 		ShardID: s.id, Checkpoint: record.Position, VerifierStateHash: record.Entry.Checkpoint.StateHash,
 		ViewName: s.table.definition.Name, ViewVersion: s.table.definition.Version, EventCount: s.table.eventCount,
 	}}
+	pending.payloadManifest = pending.manifest
+	pending.payloadManifest.ViewName = snapshot.GetPayloadPartName(pending.manifest.ViewName)
+	return pending
 }
 
 // errSnapshotObsolete reports that a snapshot with rebuilds was superseded, or that a tombstone after its checkpoint has erased one of their events.
@@ -76,12 +86,23 @@ func (p *pendingSnapshot) rebuildRows() error {
 	return group.Wait()
 }
 
-// readPage returns the snapshot's rows of one page, which are valid until the next use of reader.
-func (p *pendingSnapshot) readPage(reader *rowstore.PageReader, number uint32) ([]snapshot.Row, error) {
+// partReader reads both parts of captured pages. The zero value is ready for one goroutine.
+type partReader struct {
+	rowstore.PageReader
+	payloadSplitter
+}
+
+// readPage returns one page of the state part, and leaves that of the payload part in reader. Both are valid until its next use.
+func (p *pendingSnapshot) readPage(reader *partReader, number uint32) ([]snapshot.Row, error) {
 	rows, err := reader.ReadPage(p.capture, number)
-	if len(p.rebuilds) == 0 {
-		return rows, err
+	if len(p.rebuilds) != 0 {
+		rows = p.replacePendingRows(rows)
 	}
+	reader.splitRows(p.shard.table.definition, rows, reader.Yield)
+	return rows, err
+}
+
+func (p *pendingSnapshot) replacePendingRows(rows []snapshot.Row) []snapshot.Row {
 	kept := rows[:0]
 	for _, row := range rows {
 		if rebuild := p.rebuilds[row.KeyHash]; rebuild == nil {
@@ -90,33 +111,42 @@ func (p *pendingSnapshot) readPage(reader *rowstore.PageReader, number uint32) (
 			kept = append(kept, rebuild.row)
 		}
 	}
-	return kept, err
+	return kept
 }
 
-// encodeChunks is a viewsource.ChunkEncoder. It reads only the pages of the given chunks, in slices of time.
-func (p *pendingSnapshot) encodeChunks(hashes map[entry.Hash]bool) iter.Seq2[[]byte, error] {
+func (p *pendingSnapshot) newChunkEncoder(ctx context.Context, part snapshotPart) viewsource.ChunkEncoder {
+	return func(hashes map[entry.Hash]bool) iter.Seq2[[]byte, error] { return p.encodeChunks(ctx, part, hashes) }
+}
+
+// encodeChunks reads only the pages of the given chunks, in slices of time.
+func (p *pendingSnapshot) encodeChunks(ctx context.Context, part snapshotPart, hashes map[entry.Hash]bool) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		pacer := workPacer{resumedAt: time.Now()}
-		reader := rowstore.PageReader{Yield: func() { pacer.yieldProcessor(context.Background()) }}
-		// parts is nil until the current page is read, and firstIndex is that of its first chunk.
-		var parts [][]snapshot.Row
+		pacer, references := workPacer{resumedAt: time.Now()}, p.getManifest(part).Chunks
+		var reader partReader
+		reader.Yield = func() { pacer.yieldProcessor(ctx) }
+		// chunkRows is nil until the current page is read, and firstIndex is that of its first chunk.
+		var chunkRows [][]snapshot.Row
 		firstIndex := 0
-		for index, reference := range p.manifest.Chunks {
-			if reference.Page != p.manifest.Chunks[firstIndex].Page {
-				parts, firstIndex = nil, index
+		for index, reference := range references {
+			if reference.Page != references[firstIndex].Page {
+				chunkRows, firstIndex = nil, index
 			}
 			if !hashes[reference.Hash] {
 				continue
 			}
-			if parts == nil {
+			if chunkRows == nil {
 				rows, err := p.readPage(&reader, reference.Page)
+				if err == nil && part == payloadPart {
+					err = p.completePayloadRows(ctx, rows, &reader.payloadSplitter)
+					rows = reader.payloadRows
+				}
 				if err != nil {
 					yield(nil, err)
 					return
 				}
-				parts = snapshot.SplitRows(rows)
+				chunkRows = snapshot.SplitRows(rows)
 			}
-			if !yield(snapshot.NewChunk(parts[index-firstIndex]).Encode(), nil) {
+			if !yield(snapshot.NewChunk(chunkRows[index-firstIndex]).Encode(), nil) {
 				return
 			}
 		}

@@ -24,7 +24,7 @@ const MaxStateSize = snapshot.MaxStateSize
 type Definition struct {
 	// Name identifies the view's snapshots: 1 to 64 lowercase letters, digits, '-' and '_'.
 	Name string
-	// Version starts at 1. Raise it with every change to the results of Reduce, Expiry or GetRetention.
+	// Version starts at 1. Raise it with every change to the results of Reduce, Expiry, GetRetention or LocatePayload.
 	Version uint32
 	Reduce  Reducer
 	// ReduceErased passes erased events to Reduce too, with Event.IsErased set. What Reduce
@@ -45,6 +45,10 @@ type Definition struct {
 	// turn its result from false to true. A view that lacks those payloads starts a new row at an event with FollowsRetention, so
 	// from there GetRetention must ignore earlier events, and omitting them must not turn IsPinned to true.
 	IsPinned func(state []byte) bool
+	// LocatePayload, if set, returns the offset of a [StoredPayload] in a state, and the position of the row's event that has
+	// this payload, or 0 for none. A view then serves before it has those payloads. Reduce may only keep or replace the field,
+	// and the other functions and the Index must ignore it. [View.Get] fetches it; after a [Reader], call [View.LoadPayloads].
+	LocatePayload func(state []byte) (offset int, position uint64)
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index
 }

@@ -65,7 +65,7 @@ func (s *shardView) computeDigest(ctx context.Context, minPosition uint64) (Dige
 	if !isReached(capture.Position, minPosition) || s.table.hidden.findAny() != nil || s.table.hidden.removalCount.Load() != removalCount {
 		return Digest{}, rowstore.ErrCaptureClosed
 	}
-	summaries, err := s.pageHasher.hashPages(ctx, capture)
+	summaries, err := s.pageHasher.hashPages(ctx, s.table.definition, capture)
 	if err != nil {
 		return Digest{}, err
 	}
@@ -105,7 +105,7 @@ func newHashingTimeout(ctx context.Context) error {
 }
 
 // hashPages returns the summary of each of capture.Pages. The caller holds the lock.
-func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) ([]*pageSummary, error) {
+func (h *pageHasher) hashPages(ctx context.Context, definition *Definition, capture *rowstore.Capture) ([]*pageSummary, error) {
 	summaries := make([]*pageSummary, len(capture.Pages))
 	var group errgroup.Group
 	group.SetLimit(getHashWorkerCount())
@@ -117,7 +117,7 @@ func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) (
 			if ctx.Err() != nil {
 				return newHashingTimeout(ctx)
 			}
-			chunks, err := buildChunks(capture, page.Number)
+			chunks, err := buildChunks(definition, capture, page.Number)
 			if err == nil {
 				summaries[index] = newPageSummary(chunks)
 			}
@@ -132,8 +132,9 @@ func (h *pageHasher) hashPages(ctx context.Context, capture *rowstore.Capture) (
 	return summaries, err
 }
 
-func buildChunks(capture *rowstore.Capture, page uint32) ([]*snapshot.Chunk, error) {
+func buildChunks(definition *Definition, capture *rowstore.Capture, page uint32) ([]*snapshot.Chunk, error) {
 	rows, err := capture.ReadPage(page)
+	new(payloadSplitter).splitRows(definition, rows, nil)
 	var chunks []*snapshot.Chunk
 	for _, part := range snapshot.SplitRows(rows) {
 		chunks = append(chunks, snapshot.NewChunk(part))

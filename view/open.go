@@ -183,7 +183,7 @@ func (s *shardView) replayManifestHash(ctx context.Context, checkpoint uint64) (
 	}
 	pending := s.captureSnapshot(record)
 	defer pending.capture.Close()
-	if err := new(snapshotBuilder).completeManifest(ctx, pending, chunkDiscarder{}); err != nil {
+	if err := new(snapshotBuilder).completeManifest(ctx, pending, statePart, chunkDiscarder{}); err != nil {
 		return entry.Hash{}, err
 	}
 	return snapshot.HashManifest(pending.manifest.Encode()), nil

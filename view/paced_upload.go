@@ -34,7 +34,7 @@ const (
 
 // pacedUpload pauses one goroutine within each page and after each chunk, since goroutines have no priorities.
 type pacedUpload struct {
-	upload          viewsource.Upload
+	isAwaited       func() bool
 	appliedPosition *atomic.Uint64
 	// chunkStart is when the work on the current chunk began, which pacer measures.
 	chunkStart time.Time
@@ -47,14 +47,14 @@ type pacedUpload struct {
 	encoding  []byte
 }
 
-func newPacedUpload(upload viewsource.Upload, appliedPosition *atomic.Uint64) *pacedUpload {
+func newPacedUpload(isAwaited func() bool, appliedPosition *atomic.Uint64) *pacedUpload {
 	now := time.Now()
-	return &pacedUpload{upload: upload, appliedPosition: appliedPosition, chunkStart: now, pacer: workPacer{resumedAt: now}, sampledPosition: appliedPosition.Load(), sampledAt: now}
+	return &pacedUpload{isAwaited: isAwaited, appliedPosition: appliedPosition, chunkStart: now, pacer: workPacer{resumedAt: now}, sampledPosition: appliedPosition.Load(), sampledAt: now}
 }
 
 // yieldProcessor implements chunkSink.
 func (p *pacedUpload) yieldProcessor(ctx context.Context) {
-	if p.upload.GetAwaitedCheckpoint() == 0 {
+	if !p.isAwaited() {
 		p.pacer.yieldProcessor(ctx)
 	}
 }
@@ -68,20 +68,20 @@ func (p *pacedUpload) measureLoad() {
 	}
 }
 
-// stageChunk implements chunkSink.
-func (p *pacedUpload) stageChunk(ctx context.Context, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error {
+// stageChunk adds chunk to upload, and then pauses.
+func (p *pacedUpload) stageChunk(ctx context.Context, upload viewsource.Upload, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error {
 	p.yieldProcessor(ctx)
 	p.encoding = chunk.AppendEncoding(p.encoding[:0])
 	p.yieldProcessor(ctx)
 	p.measureLoad()
-	isAwaited, workTime := p.upload.GetAwaitedCheckpoint() != 0, p.pacer.getWorkTime()
+	isAwaited, workTime := p.isAwaited(), p.pacer.getWorkTime()
 	// A faster log makes the next snapshot due sooner, so the upload keeps up with it.
 	maxSendTime := entriesPerRow * time.Duration(len(chunk.Rows)) * p.entryTime
 	var wireBytesPerSecond int64
 	if !isAwaited && maxSendTime != 0 {
 		wireBytesPerSecond = wireRateFactor * max(busyBytesPerSecond, int64(float64(len(p.encoding))/maxSendTime.Seconds()))
 	}
-	byteCount, err := p.upload.StageChunk(ctx, reference, p.encoding, wireBytesPerSecond)
+	byteCount, err := upload.StageChunk(ctx, reference, p.encoding, wireBytesPerSecond)
 	if err != nil {
 		return err
 	}

@@ -36,9 +36,9 @@ func TestUploadRateFollowsTheLog(t *testing.T) {
 					position.Add(entriesPerSecond / 1000)
 				}
 			}()
-			upload, start := newPacedUpload(instantUpload{}, &position), time.Now()
+			upload, start := newPacedUpload(func() bool { return false }, &position), time.Now()
 			for range chunkCount {
-				testutil.RequireNoError(t, upload.stageChunk(t.Context(), snapshot.ChunkReference{}, chunk))
+				testutil.RequireNoError(t, upload.stageChunk(t.Context(), instantUpload{}, snapshot.ChunkReference{}, chunk))
 			}
 			if rate := chunkCount * chunkBytes / time.Since(start).Seconds(); rate < 0.9*expected || rate > 1.1*expected {
 				t.Errorf("at %d entries/s the upload sends %.0f bytes/s, expected %.0f", entriesPerSecond, rate, expected)

@@ -48,8 +48,24 @@ func (e *RefusalError) Unwrap() error { return e.cause }
 
 // Get returns the row of key as of at least minPosition, such as the position of
 // a receipt. If the view is behind, it waits until ctx ends and then returns a *RefusalError.
-// It also waits while this key is reduced again after the erasure of one of its events.
+// It also waits while this key is reduced again after the erasure of one of its events, and for a missing payload.
 func (v *View) Get(ctx context.Context, shardName entry.ShardName, key []byte, minPosition uint64) (Row, error) {
+	for {
+		row, err := v.getStoredRow(ctx, shardName, key, minPosition)
+		if err != nil || !v.definition.findPayloadField(row.State).IsMissing() {
+			return row, err
+		}
+		rows := map[string]Row{string(key): row}
+		if mustRepeat, err := v.LoadPayloads(ctx, shardName, rows); err != nil {
+			return Row{}, err
+		} else if !mustRepeat {
+			return rows[string(key)], nil
+		}
+	}
+}
+
+// getStoredRow is Get of a row that may lack its payload.
+func (v *View) getStoredRow(ctx context.Context, shardName entry.ShardName, key []byte, minPosition uint64) (Row, error) {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return Row{}, err

@@ -198,6 +198,16 @@ func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download
 		s.updateProgress(func(progress *Progress) { progress.CachedChunkCount++ })
 		return chunk, nil
 	}
+	data, err := s.downloadChunk(ctx, download, reference, check)
+	if err != nil {
+		return nil, err
+	}
+	s.cache.writeChunk(reference.Hash, data)
+	return chunk, nil
+}
+
+// downloadChunk returns the first copy of a chunk that check accepts, and raises an alarm for each false one.
+func (s *shardView) downloadChunk(ctx context.Context, download viewsource.Download, reference snapshot.ChunkReference, check func([]byte) error) ([]byte, error) {
 	data, err := download.FetchChunk(ctx, reference.Hash, func(data []byte) error {
 		err := check(data)
 		if entry.GetCode(err).IsIntegrityFailure() {
@@ -208,8 +218,7 @@ func (s *shardView) fetchChunk(ctx context.Context, download viewsource.Download
 	if err != nil {
 		return nil, fmt.Errorf("fetch chunk of page %d: %w", reference.Page, err)
 	}
-	s.cache.writeChunk(reference.Hash, data)
-	return chunk, nil
+	return data, nil
 }
 
 // decodeChunk checks a chunk against its reference, and each stub against the tombstone that it cites.

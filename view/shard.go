@@ -37,6 +37,9 @@ type shardView struct {
 	// savedState is nil without a CacheDirectory.
 	savedState *savedstate.Store
 
+	// payloadLoader is nil unless the served rows derive from a snapshot that may lack payloads.
+	payloadLoader atomic.Pointer[payloadLoader]
+
 	watermark  watermark
 	pageHasher pageHasher
 	staleness  *staleness.Tracker // nil for a log in memory
@@ -173,6 +176,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 	}
 	saver := s.startSaver(stream, start)
 	defer func() { saver.stopSaver(ctx, err) }()
+	defer s.stopPayloadLoader()
 	for goal := newCatchUpGoal(startPosition); ; {
 		if err := s.applyNextRecords(ctx, stream, snapshots, saver); err != nil {
 			return err
@@ -225,6 +229,7 @@ func (s *shardView) observeRecord(record *client.Record, snapshots *attester) {
 		snapshots.captureCheckpoint(record)
 	case entry.KindAttest:
 		snapshots.compareAttestation(record)
+		s.payloadLoader.Load().observeAttestation(record.Entry.Attest)
 	}
 }
 
@@ -234,6 +239,7 @@ func (s *shardView) startServing(ctx context.Context, stream viewsource.Stream, 
 		if err := s.checkAttestations(ctx, stream, offer); err != nil {
 			return err
 		}
+		s.startPayloadLoader(ctx, stream)
 	}
 	s.table.isServing = true
 	s.updateProgress(func(progress *Progress) { progress.HasServed = true })

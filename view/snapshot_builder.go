@@ -17,15 +17,15 @@ const maxKeptPreimageBytes = 32 << 20
 // chunkSink takes the chunks of one worker, and paces it.
 type chunkSink interface {
 	// stageChunk must not keep the chunk's rows.
-	stageChunk(ctx context.Context, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error
+	stageChunk(ctx context.Context, part snapshotPart, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error
 	// yieldProcessor is called after each small piece of work.
 	yieldProcessor(ctx context.Context)
 }
 
 // chunkUploader takes the chunks of one snapshot.
 type chunkUploader interface {
-	// getWorkerCount returns the number of pages that may be in progress now.
-	getWorkerCount() int
+	// isAwaited reports whether starting views wait for the state part now.
+	isAwaited() bool
 	// newSink returns the sink of one worker.
 	newSink() chunkSink
 }
@@ -33,103 +33,131 @@ type chunkUploader interface {
 // chunkDiscarder is the chunkUploader of a snapshot of which only the manifest is needed.
 type chunkDiscarder struct{}
 
-func (chunkDiscarder) getWorkerCount() int { return 1 }
+func (chunkDiscarder) isAwaited() bool { return true }
 
 func (d chunkDiscarder) newSink() chunkSink { return d }
 
-func (chunkDiscarder) stageChunk(ctx context.Context, _ snapshot.ChunkReference, _ *snapshot.Chunk) error {
+func (chunkDiscarder) stageChunk(ctx context.Context, _ snapshotPart, _ snapshot.ChunkReference, _ *snapshot.Chunk) error {
 	return ctx.Err()
 }
 
 func (chunkDiscarder) yieldProcessor(context.Context) {}
 
-// pageWorker computes one page at a time. references and err are the result for page.
+// pageChunks has the chunks of a page in each part, or nil for a part that is not staged yet.
+type pageChunks [partCount][]snapshot.ChunkReference
+
+// pageWorker computes one page at a time. chunks and err are the result for page.
 type pageWorker struct {
 	// processors has an element for each worker that reads or hashes.
 	processors chan struct{}
-	reader     rowstore.PageReader
+	reader     partReader
 	sink       chunkSink
 	page       rowstore.PageVersion
-	references []snapshot.ChunkReference
+	chunks     pageChunks
 	err        error
 }
 
-func (w *pageWorker) computePage(ctx context.Context, pending *pendingSnapshot) (references []snapshot.ChunkReference, _ error) {
+// computePage stages the page's chunks of part. Unless views wait, the payloads follow the states at once, so that the page can be released.
+func (w *pageWorker) computePage(ctx context.Context, pending *pendingSnapshot, part snapshotPart, uploader chunkUploader) error {
 	w.reader.Yield = func() { w.sink.yieldProcessor(ctx) }
 	w.processors <- struct{}{}
 	rows, err := pending.readPage(&w.reader, w.page.Number)
 	<-w.processors
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, part := range snapshot.SplitRows(rows) {
+	if part == payloadPart {
+		if err := pending.completePayloadRows(ctx, rows, &w.reader.payloadSplitter); err != nil {
+			return err
+		}
+		return w.stageRows(ctx, payloadPart, w.reader.payloadRows)
+	}
+	if err = w.stageRows(ctx, statePart, rows); err == nil && (len(w.reader.payloadRows) == 0 || w.reader.missingCount == 0 && !uploader.isAwaited()) {
+		// The state part does not depend on it, and the pass of the payload part repeats it after a failure.
+		_ = w.stageRows(ctx, payloadPart, w.reader.payloadRows)
+	}
+	return err
+}
+
+func (w *pageWorker) stageRows(ctx context.Context, part snapshotPart, rows []snapshot.Row) error {
+	references := []snapshot.ChunkReference{}
+	for _, chunkRows := range snapshot.SplitRows(rows) {
 		w.processors <- struct{}{}
-		chunk := snapshot.NewChunk(part)
+		chunk := snapshot.NewChunk(chunkRows)
 		<-w.processors
-		reference := snapshot.ChunkReference{Page: w.page.Number, RowCount: uint32(len(part)), Hash: chunk.Hash}
-		if err := w.sink.stageChunk(ctx, reference, chunk); err != nil {
-			return nil, err
+		reference := snapshot.ChunkReference{Page: w.page.Number, RowCount: uint32(len(chunkRows)), Hash: chunk.Hash}
+		if err := w.sink.stageChunk(ctx, part, reference, chunk); err != nil {
+			return err
 		}
 		references = append(references, reference)
 	}
-	return references, nil
+	w.chunks[part] = references
+	return nil
 }
 
 // snapshotBuilder computes the manifests of successive captures of one store. The zero value is ready.
 type snapshotBuilder struct {
-	// references holds the chunks of the last capture's finished pages.
-	references map[rowstore.PageVersion][]snapshot.ChunkReference
+	// chunks holds the staged chunks of the last capture's pages.
+	chunks map[rowstore.PageVersion]pageChunks
 }
 
-// completeManifest sets the manifest's chunks. It passes those of each changed page to uploader. After an
-// error, another call continues where it stopped.
-func (b *snapshotBuilder) completeManifest(ctx context.Context, pending *pendingSnapshot, uploader chunkUploader) error {
-	pages, previous := pending.capture.Pages, b.references
-	b.references = make(map[rowstore.PageVersion][]snapshot.ChunkReference, len(pages))
-	var changedPages []rowstore.PageVersion
-	// In a random order, each of two attesters finds half of the chunks uploaded by the other.
+// listUnstagedPages returns the pages that part still needs. In their random order, each of two
+// attesters finds half of the chunks uploaded by the other.
+func (b *snapshotBuilder) listUnstagedPages(pending *pendingSnapshot, part snapshotPart) (unstaged []rowstore.PageVersion) {
+	pages := pending.capture.Pages
 	for _, index := range rand.Perm(len(pages)) {
-		page := pages[index]
-		if b.references[page] = previous[page]; previous[page] == nil {
-			changedPages = append(changedPages, page)
+		if b.chunks[pages[index]][part] == nil {
+			unstaged = append(unstaged, pages[index])
 		}
 	}
-	if err := b.computePages(ctx, pending, changedPages, uploader); err != nil {
+	return unstaged
+}
+
+// completeManifest sets the chunks of the manifest of part. It passes those of each changed page to uploader. After an
+// error, another call continues where it stopped.
+func (b *snapshotBuilder) completeManifest(ctx context.Context, pending *pendingSnapshot, part snapshotPart, uploader chunkUploader) error {
+	pages, previous := pending.capture.Pages, b.chunks
+	b.chunks = make(map[rowstore.PageVersion]pageChunks, len(pages))
+	for _, page := range pages {
+		b.chunks[page] = previous[page]
+	}
+	if err := b.computePages(ctx, pending, part, uploader); err != nil {
 		return err
 	}
-	pending.manifest.Chunks = nil
+	manifest := pending.getManifest(part)
+	manifest.Chunks = nil
 	for _, page := range pages {
-		pending.manifest.Chunks = append(pending.manifest.Chunks, b.references[page]...)
+		manifest.Chunks = append(manifest.Chunks, b.chunks[page][part]...)
 	}
 	return nil
 }
 
-func (b *snapshotBuilder) computePages(ctx context.Context, pending *pendingSnapshot, pages []rowstore.PageVersion, uploader chunkUploader) (err error) {
+func (b *snapshotBuilder) computePages(ctx context.Context, pending *pendingSnapshot, part snapshotPart, uploader chunkUploader) (err error) {
 	var idleWorkers []*pageWorker
 	var finishedPages []uint32
+	pages := b.listUnstagedPages(pending, part)
 	// The tail keeps half of the processors.
 	results, processors := make(chan *pageWorker), make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	for runningCount := 0; runningCount > 0 || err == nil && len(pages) > 0; {
-		if err == nil && len(pages) > 0 && runningCount < uploader.getWorkerCount() {
+		if err == nil && len(pages) > 0 && (runningCount == 0 || runningCount < awaitedWorkerCount && uploader.isAwaited()) {
 			if len(idleWorkers) == 0 {
 				idleWorkers = append(idleWorkers, &pageWorker{processors: processors, sink: uploader.newSink()})
 			}
 			worker := idleWorkers[len(idleWorkers)-1]
-			worker.page, pages, idleWorkers = pages[0], pages[1:], idleWorkers[:len(idleWorkers)-1]
+			worker.page, worker.chunks, pages, idleWorkers = pages[0], b.chunks[pages[0]], pages[1:], idleWorkers[:len(idleWorkers)-1]
 			runningCount++
 			go func() {
-				worker.references, worker.err = worker.computePage(ctx, pending)
+				worker.err = worker.computePage(ctx, pending, part, uploader)
 				results <- worker
 			}()
 			continue
 		}
 		worker := <-results
 		runningCount, idleWorkers = runningCount-1, append(idleWorkers, worker)
-		if worker.err != nil {
-			err = errors.Join(err, worker.err)
+		b.chunks[worker.page], err = worker.chunks, errors.Join(err, worker.err)
+		if worker.chunks[payloadPart] == nil {
 			continue
 		}
-		b.references[worker.page] = worker.references
 		if finishedPages = append(finishedPages, worker.page.Number); pending.capture.GetPreimageBytes() > maxKeptPreimageBytes {
 			for _, number := range finishedPages {
 				pending.capture.ReleasePage(number)

@@ -46,6 +46,8 @@ type Progress struct {
 	ChunkCount       int `json:"chunk_count"`
 	LoadedChunkCount int `json:"loaded_chunk_count"`
 	CachedChunkCount int `json:"cached_chunk_count"`
+	// IsLoadingPayloads reports that a read may have to fetch a payload from a replica. See Definition.LocatePayload.
+	IsLoadingPayloads bool `json:"is_loading_payloads,omitempty"`
 	// RefusedSnapshots lists the latest snapshots that the view did not start from.
 	RefusedSnapshots []RefusedSnapshot `json:"refused_snapshots,omitempty"`
 }

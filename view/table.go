@@ -205,6 +205,11 @@ func (t *table) commitStaged(servedPosition uint64) {
 	if t.index != nil {
 		t.store.VisitStaged(t.notifyIndex)
 	}
+	t.commitToStore(servedPosition)
+}
+
+// commitToStore commits the staged rows without notifying the index.
+func (t *table) commitToStore(servedPosition uint64) {
 	if t.changes != nil {
 		t.store.VisitStagedKeys(t.changes.addKey)
 	}

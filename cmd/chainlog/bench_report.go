@@ -57,6 +57,7 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
 		app.printText("restart: stopped after %.2f s, half after %.2f s; loaded after %.2f s, half after %.2f s",
 			restart.AllStoppedSeconds, restart.MedianStoppedSeconds, restart.AllLoadedSeconds, restart.MedianLoadedSeconds)
+		app.printText("restart: first reads of any key: p50 %s ms, p99 %s ms", formatMilliseconds(restart.ColdReadP50), formatMilliseconds(restart.ColdReadP99))
 	}
 	if erasure := report.Erasure; erasure != nil {
 		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))

@@ -48,10 +48,10 @@ func TestViewsInTheTreesOfTwoReplicasDoNotWaitForEachOther(t *testing.T) {
 			}
 			shards[2].chunks.chunks.Add(chunk.Hash, &api.GetChunkResponse{Chunk: chunk.Encode()})
 			for index, shard := range shards[:2] {
-				shard.download = &Download{relayed: shard, isAssigned: true, treeIndex: uint32(index), stripes: [][]*chunkSource{{sources[1-index], sources[2]}}}
+				shard.downloads = []*Download{{relayed: shard, isAssigned: true, treeIndex: uint32(index), stripes: [][]*chunkSource{{sources[1-index], sources[2]}}}}
 			}
 			startTime := time.Now()
-			testutil.Must(shards[callerIndex].download.FetchChunk(t.Context(), chunk.Hash, func([]byte) error { return nil }))
+			testutil.Must(shards[callerIndex].downloads[0].FetchChunk(t.Context(), chunk.Hash, func([]byte) error { return nil }))
 			if elapsed := time.Since(startTime); elapsed != 0 {
 				t.Errorf("view %d waited %s for a chunk, expected no wait", callerIndex, elapsed)
 			}

@@ -25,6 +25,8 @@ const (
 	chosenReplicaTimeout = 2 * time.Second
 	// maxExcessRequests is how many more open requests a stripe's source may have than another's.
 	maxExcessRequests = 2
+	// maxSharedDownloads covers a snapshot's states and two payload parts, which subscribers may fetch at the same time.
+	maxSharedDownloads = 3
 )
 
 // Download fetches the chunks of one manifest: from the relays that a replica
@@ -61,10 +63,11 @@ func NewDownload(logClient *client.Client, shard entry.ShardName, manifestHash e
 	}
 	relayed.mutex.Lock()
 	defer relayed.mutex.Unlock()
-	if relayed.download == nil || relayed.download.manifestHash != manifestHash {
-		relayed.download = download
+	if index := slices.IndexFunc(relayed.downloads, func(other *Download) bool { return other.manifestHash == manifestHash }); index >= 0 {
+		return relayed.downloads[index]
 	}
-	return relayed.download
+	relayed.downloads = append(relayed.downloads[max(0, len(relayed.downloads)+1-maxSharedDownloads):], download)
+	return download
 }
 
 // FetchChunk returns the first copy of a chunk that check accepts. Calls of one check never overlap.

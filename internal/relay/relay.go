@@ -132,8 +132,8 @@ type RelayedShard struct {
 	readCachedChunk func(hash entry.Hash) []byte
 
 	mutex sync.Mutex
-	// download is the latest one; subscribers' requests for its chunks share it.
-	download *Download
+	// downloads are the latest ones; subscribers' requests for their chunks share them.
+	downloads []*Download
 }
 
 // AddShard starts to relay a shard. readCachedChunk, if not nil, returns a chunk

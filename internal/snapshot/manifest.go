@@ -3,6 +3,7 @@ package snapshot
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
@@ -37,6 +38,16 @@ type ChunkReference struct {
 	RowCount uint32
 	Hash     entry.Hash
 }
+
+// payloadPartSuffix has a character that no view's name has.
+const payloadPartSuffix = "/payloads"
+
+// GetPayloadPartName returns the ViewName of the manifests that hold the payloads which a view's states omit.
+// Replicas store, copy and erase them like any snapshot.
+func GetPayloadPartName(viewName string) string { return viewName + payloadPartSuffix }
+
+// IsPayloadPartName reports whether name is a result of GetPayloadPartName.
+func IsPayloadPartName(name string) bool { return strings.HasSuffix(name, payloadPartSuffix) }
 
 // HashManifest returns the hash of an encoded manifest.
 func HashManifest(data []byte) entry.Hash { return codec.HashTagged(manifestTag, data) }

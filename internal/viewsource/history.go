@@ -63,7 +63,7 @@ func (c *Cluster) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, 
 			case code.IsIntegrityFailure():
 				c.OnAlarm(entry.AsError(err), false)
 			default:
-				c.Logger.Warn("key history not read; the view waits before its tombstone", "error", err)
+				c.Logger.Warn("key history not read; the view waits for it", "error", err)
 			}
 		}
 	}

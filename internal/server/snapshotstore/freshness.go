@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -55,7 +56,7 @@ func (s *shardStore) listUsableCheckpoints(log *storage.ShardStore) (map[string]
 		if s.getLevel(manifest) == fullyAttested {
 			checkpoint = manifest.Checkpoint
 		}
-		if !s.isSuperseded(manifest) {
+		if !s.isSuperseded(manifest) && !snapshot.IsPayloadPartName(manifest.ViewName) {
 			checkpoints[manifest.ViewName] = max(checkpoints[manifest.ViewName], checkpoint)
 		}
 	}

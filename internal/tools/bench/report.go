@@ -63,6 +63,9 @@ type RestartReport struct {
 	AllLoadedSeconds     float64 `json:"all_loaded_seconds"`
 	MedianSeconds        float64 `json:"median_seconds"`
 	AllSeconds           float64 `json:"all_seconds"`
+	// These cover gets of uniformly chosen keys in each view's first minute of serving.
+	ColdReadP50 *float64 `json:"cold_read_p50_ms"`
+	ColdReadP99 *float64 `json:"cold_read_p99_ms"`
 	// ReplicaBytes and RelayBytes are what all views received from each kind of source, from the restart
 	// to the end of the measured duration.
 	ReplicaBytes uint64 `json:"replica_bytes"`
@@ -355,6 +358,7 @@ func (b *reportBuilder) compareDigests(shard entry.ShardName, views []*viewResul
 
 func (b *reportBuilder) addRestart(results []*workerResult) {
 	b.Restart = &RestartReport{}
+	coldReadLatency := histogram{}
 	var stopTimes, loadTimes, startTimes []time.Duration
 	for _, result := range results {
 		b.Restart.ReplicaBytes += result.ReplicaBytes
@@ -363,6 +367,7 @@ func (b *reportBuilder) addRestart(results []*workerResult) {
 			stopTimes, loadTimes, startTimes = append(stopTimes, view.StopTimes...), append(loadTimes, view.LoadTimes...), append(startTimes, view.StartTimes...)
 			b.Restart.RestoredCount += view.RestoredCount
 			b.Restart.FailedCount += view.FailedCount
+			coldReadLatency.addHistogram(view.ColdReadLatency)
 		}
 	}
 	if b.Restart.ViewCount = len(startTimes); len(startTimes) == 0 {
@@ -371,6 +376,7 @@ func (b *reportBuilder) addRestart(results []*workerResult) {
 	b.Restart.MedianStoppedSeconds, b.Restart.AllStoppedSeconds = findMedianAndMaximum(stopTimes)
 	b.Restart.MedianLoadedSeconds, b.Restart.AllLoadedSeconds = findMedianAndMaximum(loadTimes)
 	b.Restart.MedianSeconds, b.Restart.AllSeconds = findMedianAndMaximum(startTimes)
+	b.Restart.ColdReadP50, b.Restart.ColdReadP99 = coldReadLatency.getQuantile(0.5), coldReadLatency.getQuantile(0.99)
 	b.Restart.Latencies = b.timeline.getLatencies(b.plan.getEventTime(), slices.Max(startTimes))
 }
 

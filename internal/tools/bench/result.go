@@ -86,6 +86,7 @@ type viewResult struct {
 	// These are how long each restarted view took to stop, to have loaded its rows, and to serve.
 	StopTimes, LoadTimes, StartTimes []time.Duration
 	RestoredCount                    int
+	ColdReadLatency                  histogram
 	// FailedCount views have no result.
 	FailedCount int
 	Violations  violations

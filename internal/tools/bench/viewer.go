@@ -52,7 +52,7 @@ type viewRunner struct {
 func newViewRunner(w *worker, task Task) *viewRunner {
 	return &viewRunner{
 		worker: w, task: task, shard: w.plan.Shards[task.ShardIndex],
-		instances: make([]viewInstance, task.Count), result: &viewResult{ShardIndex: task.ShardIndex, Host: w.plan.Workers[w.Index].Host},
+		instances: make([]viewInstance, task.Count), result: &viewResult{ShardIndex: task.ShardIndex, Host: w.plan.Workers[w.Index].Host, ColdReadLatency: histogram{}},
 	}
 }
 
@@ -234,6 +234,7 @@ func (r *viewRunner) restartInstance(ctx context.Context, index int) error {
 			r.result.RestoredCount++
 		}
 	})
+	r.readColdKeys(ctx, index)
 	return nil
 }
 

@@ -1,0 +1,142 @@
+package view
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+)
+
+const (
+	payloadTag      = "chainlog/v1/snapshot/payload\x00"
+	payloadHashSize = len(entry.Hash{})
+	// maxInlinePayloadSize is the largest payload that a snapshot keeps within its state. Snapshots and digests depend on the value.
+	maxInlinePayloadSize = 96
+)
+
+// StoredPayload is the field of a state that keeps the payload of one of the row's events. See Definition.LocatePayload.
+//
+//	field = varint(len(data) + 1) data | varint(0) hash:32
+type StoredPayload struct {
+	// Data is nil while the payload is missing.
+	Data []byte
+	// hash is set only while the payload is missing.
+	hash []byte
+}
+
+// IsMissing reports whether the view has yet to fetch Data.
+func (p StoredPayload) IsMissing() bool { return p.hash != nil }
+
+// AppendEncoding appends the field to buffer.
+func (p StoredPayload) AppendEncoding(buffer []byte) []byte {
+	if p.IsMissing() {
+		return append(append(buffer, 0), p.hash...)
+	}
+	return append(binary.AppendUvarint(buffer, uint64(len(p.Data))+1), p.Data...)
+}
+
+// DecodeStoredPayload returns the field at the start of encoded, and the bytes after it. Both alias encoded.
+func DecodeStoredPayload(encoded []byte) (_ StoredPayload, rest []byte, _ error) {
+	if prefix, size := binary.Uvarint(encoded); size > 0 {
+		switch body := encoded[size:]; {
+		case prefix != 0 && prefix-1 <= uint64(len(body)):
+			return StoredPayload{Data: body[: prefix-1 : prefix-1]}, body[prefix-1:], nil
+		case prefix == 0 && len(body) >= payloadHashSize:
+			return StoredPayload{hash: body[:payloadHashSize]}, body[payloadHashSize:], nil
+		}
+	}
+	return StoredPayload{}, nil, fmt.Errorf("%d bytes do not start with a complete stored payload", len(encoded))
+}
+
+// payloadField is a state, split around its StoredPayload. Its slices alias the state.
+type payloadField struct {
+	StoredPayload
+	prefix, suffix []byte
+	// position is that of the payload's event.
+	position uint64
+}
+
+// findPayloadField returns the zero value if state has no StoredPayload.
+func (d *Definition) findPayloadField(state []byte) payloadField {
+	if d.LocatePayload == nil || len(state) == 0 {
+		return payloadField{}
+	}
+	offset, position := d.LocatePayload(state)
+	if position == 0 || offset < 0 || offset > len(state) {
+		return payloadField{}
+	}
+	payload, suffix, err := DecodeStoredPayload(state[offset:])
+	if err != nil {
+		return payloadField{}
+	}
+	return payloadField{payload, state[:offset], suffix, position}
+}
+
+// isCompletedBy reports whether the payload is missing, and data has its hash.
+func (f *payloadField) isCompletedBy(data []byte) bool {
+	if !f.IsMissing() {
+		return false
+	}
+	hash := codec.HashTagged(payloadTag, data)
+	return bytes.Equal(f.hash, hash[:])
+}
+
+// appendState appends the state with payload in place of the field.
+func (f *payloadField) appendState(buffer []byte, payload StoredPayload) []byte {
+	return append(payload.AppendEncoding(append(buffer, f.prefix...)), f.suffix...)
+}
+
+// payloadSplitter divides rows into the two parts of a snapshot, in memory that it reuses. The zero value is ready for one goroutine.
+type payloadSplitter struct {
+	// payloadRows has a row for each large payload of the last call, with the payload as its State. That is nil for missingCount of them.
+	payloadRows  []snapshot.Row
+	missingCount int
+
+	fields []payloadField
+	states []byte
+}
+
+// splitRows replaces each large payload in the states of rows by its hash. The result is the same whichever were missing.
+func (s *payloadSplitter) splitRows(definition *Definition, rows []snapshot.Row, yield func()) {
+	s.payloadRows, s.missingCount, s.fields = s.payloadRows[:0], 0, s.fields[:0]
+	if definition.LocatePayload == nil {
+		return
+	}
+	size := 0
+	for index := range rows {
+		field := definition.findPayloadField(rows[index].State)
+		s.fields, size = append(s.fields, field), size+len(field.prefix)+1+payloadHashSize+len(field.suffix)
+	}
+	// The batch writes each hash into states, which therefore must not move.
+	s.states = slices.Grow(s.states[:0], size)
+	batch := batchhash.Acquire()
+	defer batch.Release()
+	placeholder := StoredPayload{hash: make([]byte, payloadHashSize)}
+	const rowsPerYield = 256
+	for index := range rows {
+		row, field := &rows[index], &s.fields[index]
+		switch start := len(s.states); {
+		case field.IsMissing():
+			s.missingCount++
+		case len(field.Data) <= maxInlinePayloadSize:
+			continue
+		default:
+			s.states = field.appendState(s.states, placeholder)
+			row.State = s.states[start:]
+			batch.AddMessage(row.State[len(field.prefix)+1:][:payloadHashSize], []byte(payloadTag), field.Data)
+		}
+		// The positions let a replica match tombstones and deltas, and the salt hides an erased payload.
+		s.payloadRows = append(s.payloadRows, snapshot.Row{
+			KeyHash: row.KeyHash, FirstPosition: row.FirstPosition, LastPosition: row.LastPosition, Salt: row.Salt, State: field.Data,
+		})
+		if yield != nil && len(s.payloadRows)%rowsPerYield == 0 {
+			yield()
+		}
+	}
+	batch.Flush()
+}
