@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -278,6 +280,17 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	}
 }
 
+// statePartSource withholds the payload parts of snapshots, so that reads must fetch each payload.
+type statePartSource struct{ viewsource.Source }
+
+func (s statePartSource) GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
+	manifest, err := s.Source.GetManifest(ctx, hash)
+	if err == nil && manifest.ViewName != Name {
+		return nil, entry.Errorf(entry.CodeNotFound, "manifest %s is withheld", hash)
+	}
+	return manifest, err
+}
+
 func (m *custodyMachine) startViews(t *rapid.T) {
 	if rapid.IntRange(0, 3).Draw(t, "compaction") != 3 {
 		m.Compact()
@@ -287,7 +300,11 @@ func (m *custodyMachine) startViews(t *rapid.T) {
 	}
 	m.views = m.views[:1]
 	m.openView(t, m.Source, view.Options{IgnoreSnapshots: true})
-	if status := m.openView(t, m.Source, view.Options{}).GetStatus()[0]; status.RestoredFrom != m.checkpoint {
+	var source viewsource.Source = m.Source
+	if m.Log.GetPosition()%2 == 0 {
+		source = statePartSource{source}
+	}
+	if status := m.openView(t, source, view.Options{}).GetStatus()[0]; status.RestoredFrom != m.checkpoint {
 		t.Fatalf("RestoredFrom = %d, expected %d; refused: %v", status.RestoredFrom, m.checkpoint, status.RefusedSnapshots)
 	}
 }
@@ -305,6 +322,9 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 		expectedHoldings := map[string][]string{}
 		for _, key := range modelKeys {
 			actual, _, err := GetShipment(t.Context(), v, viewtest.Shard, key, position)
+			if viewIndex != 0 && actual != nil {
+				m.compareLastPayload(t, key, actual.LastPayload)
+			}
 			if removeUnmodeledFields(actual) != nil {
 				expectedHoldings[actual.Holder] = append(expectedHoldings[actual.Holder], key)
 			}
@@ -320,6 +340,13 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 		if digest := testutil.Must(v.ComputeDigest(t.Context(), viewtest.Shard, position)); digest != expectedDigest {
 			t.Fatalf("view %d has digest %+v, expected %+v", viewIndex, digest, expectedDigest)
 		}
+	}
+}
+
+// compareLastPayload compares actual with the answer of the view that has never restarted.
+func (m *custodyMachine) compareLastPayload(t *rapid.T, key string, actual []byte) {
+	if expected, _, err := GetShipment(t.Context(), m.views[0], viewtest.Shard, key, m.Log.GetPosition()); err != nil || !slices.Equal(actual, expected.LastPayload) {
+		t.Fatalf("the last payload of %s is %q, expected that of %+v (%v)", key, actual, expected, err)
 	}
 }
 

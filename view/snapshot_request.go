@@ -16,7 +16,7 @@ const (
 	// A start requests a snapshot instead of replaying more than MaxReplayLength/requestLengthDivisor
 	// entries, and more than one for every rowsPerReplayedEntry rows. See journal/catch-up.md.
 	requestLengthDivisor = 8
-	rowsPerReplayedEntry = 2
+	rowsPerReplayedEntry = 8
 	// It waits while uploads advance within stallTimePerEntry for each entry that it would replay, or
 	// within minStallTimeout, and for at most maxStallTimeoutCount such timeouts.
 	stallTimePerEntry    = 5 * time.Microsecond

@@ -17,12 +17,6 @@ const minCheckpointInterval = time.Second
 // readers can cause. Each gets attestations of its own, so the sequence would never end.
 const maxIdleCheckpointCount = 4
 
-// Every replica keeps the state of each checkpoint, so those that readers cause have a budget. A larger state costs the burst.
-const (
-	readerStateBytesPerSecond = 16 << 10
-	readerStateBurstBytes     = 4 << 20
-)
-
 // answer is the result of a request other than an append. The request's tag is a chan answer.
 type answer struct {
 	Receipt
@@ -106,16 +100,19 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64, isR
 	return Receipt{position, chainHash}, err
 }
 
-// chargeReaderCheckpoint takes the size of the state of the checkpoint at lastPosition from the readers' budget.
+// chargeReaderCheckpoint takes the size of the state of the checkpoint at lastPosition from the readers' budget, which checkpointSlot guards.
 func (s *Runner) chargeReaderCheckpoint(lastPosition uint64) error {
 	// An offset above 0 reads only the size. A missing or damaged state costs nothing, but only once.
 	_, stateBytes, _ := s.store.ReadCheckpointPart(lastPosition, 1, 1)
-	cost := int(min(stateBytes, readerStateBurstBytes))
-	if !s.status.Load().IsLeader || s.readerStateBudget.AllowN(time.Now(), cost) {
+	if !s.status.Load().IsLeader {
+		return nil
+	}
+	delaySeconds := s.readerStateBudget.chargeCheckpoint(s.applied.Load().Position, stateBytes)
+	if delaySeconds == 0 {
 		return nil
 	}
 	return entry.Errorf(entry.CodeOverloaded, "readers have used their budget for checkpoints of shard %s, whose state has %d bytes; try again in %d s, or use a key with the attest or configure permission",
-		s.name, stateBytes, (cost-int(s.readerStateBudget.Tokens()))/readerStateBytesPerSecond+1)
+		s.name, stateBytes, delaySeconds)
 }
 
 // isAtIdleCheckpointLimit reports whether the log ends with only attestations and more than maxIdleCheckpointCount checkpoints.

@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -176,7 +175,7 @@ type Runner struct {
 
 	// checkpointSlot is held while a reader's checkpoint is appended, and for a while after.
 	checkpointSlot    *semaphore.Weighted
-	readerStateBudget *rate.Limiter
+	readerStateBudget readerBudget
 	problems          problemSet
 }
 
@@ -195,7 +194,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s := &Runner{
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:         env.Logger.With("shard", definition.Name),
-		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: rate.NewLimiter(readerStateBytesPerSecond, readerStateBurstBytes),
+		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: newReaderBudget(),
 		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
 		authorityChanges: wait.NewSignal(), revocations: revocations.NewTracker(env.Revocations),
 	}
