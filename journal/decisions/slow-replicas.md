@@ -46,12 +46,13 @@ was shared with other work. The ack p99, in ms, is that of the appends scheduled
 | The leader has a fifth of its CPU | 0 | 1,983 | 1,280 | 471 | 268 |
 | The leader's disk writes 10 MB/s | 0 | 586 | 295 | 1,321 | 551 |
 | The leader's link carries 80 Mbit/s | 0 | 1,321 | 880 | 345 | 295 |
-| A follower has a fifth of its CPU, with the first version of the rule | 0 | 1,863 | 1,280 | 534 | 334 |
-| A follower's disk writes 10 MB/s, likewise | 0 | 135 | 1,644 | 1,280 | 403 |
-| A follower gets no packet from the leader, likewise | 0 | 1,805 | 1,029 | 334 | 230 |
+| The leader gets no packet from one follower | 0 | 1,321 | 517 | 295 | 268 |
+| A follower has a fifth of its CPU | 0 | 1,750 | 937 | 304 | 304 |
+| A follower gets no packet from the leader | 0 | 1,203 | 457 | 163 | 277 |
+| A follower's disk writes 10 MB/s, with the first version of the rule | 0 | 135 | 1,644 | 1,280 | 403 |
 
-The aim was a p99 under twice that with a dead node, from 1 s on. A slow follower misses it: the verdict takes about 0.5 s, and its writers
-then need handshakes and receipts for duplicates.
+The aim was a p99 under twice that with a dead node, from 1 s on. A slow follower misses it against this control, which ran on a quieter
+machine: the verdict takes about 0.5 s, and its writers then need handshakes and receipts for duplicates.
 
 With the machine overloaded by other work, the p50 was 0.5 to 1.9 s before any fault. A follower's slow CPU or disk then failed no append, and the run
 with the cut failed 327, of which 187 preceded it. The effect on a saturated shard's maximum rate was not measured.
