@@ -145,7 +145,7 @@ func newTLSStream(tlsConn *tls.Conn) (*Conn, error) {
 	}
 	// It fails only for a nil connection.
 	conn.rawConn, _ = tcpConn.SyscallConn()
-	if state.NegotiatedProtocol == string(ProtocolTail) {
+	if state.NegotiatedProtocol == string(ProtocolTail) || state.NegotiatedProtocol == string(ProtocolPeer) {
 		conn.socket.direct.Store(new(newDirectConn(tcpConn, conn.rawConn)))
 	}
 	if state.NegotiatedProtocol != string(ProtocolAppend) {

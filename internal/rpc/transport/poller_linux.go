@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +29,18 @@ var poller struct {
 	// connections is keyed by polledConn.id. It is nil until the poller starts.
 	connections map[int32]*polledConn
 	nextID      int32
+	// resumeTime is when runPoller takes over from the callers of PollStreams. resumed wakes it earlier.
+	resumeTime time.Time
+	resumed    wait.Signal
 }
+
+// pollBuffer holds the events of one epoll_wait, and their connections.
+type pollBuffer struct {
+	events      [maxPolledEvents]unix.EpollEvent
+	connections [maxPolledEvents]*polledConn
+}
+
+var pollBuffers = sync.Pool{New: func() any { return new(pollBuffer) }}
 
 // newPolledConn moves conn's socket from the Go runtime to the poller, and closes conn.
 func newPolledConn(conn *net.TCPConn) (*polledConn, error) {
@@ -55,7 +67,7 @@ func registerConn(conn *polledConn) (err error) {
 		if poller.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 			return os.NewSyscallError("epoll_create1", err)
 		}
-		poller.connections = map[int32]*polledConn{}
+		poller.connections, poller.resumed = map[int32]*polledConn{}, wait.NewSignal()
 		go runPoller(poller.descriptor)
 	}
 	// The IDs wrap around.
@@ -80,21 +92,59 @@ func (p *polledConn) closeDescriptor() error {
 	return errors.Join(unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_DEL, p.descriptor, nil), unix.Close(p.descriptor))
 }
 
+// PollStreams reads the append streams that have input. Later input waits for the next call, but at most for
+// maxDelay. A caller that takes requests periodically thus saves the wakeup for each arrival.
+func PollStreams(maxDelay time.Duration) {
+	poller.mutex.Lock()
+	descriptor, isStarted := poller.descriptor, poller.connections != nil
+	if isStarted {
+		poller.resumeTime = time.Now().Add(maxDelay)
+	}
+	poller.mutex.Unlock()
+	if isStarted && maxDelay <= 0 {
+		poller.resumed.Notify()
+	} else if isStarted && pollEvents(descriptor, false) == maxPolledEvents {
+		PollStreams(0) // More streams are ready than one call reads.
+	}
+}
+
 func runPoller(descriptor int) {
-	events, connections := make([]unix.EpollEvent, maxPolledEvents), make([]*polledConn, maxPolledEvents)
 	for {
-		count, err := unix.EpollWait(descriptor, events, -1)
-		if errors.Is(err, unix.EINTR) {
+		poller.mutex.Lock()
+		delay := time.Until(poller.resumeTime)
+		poller.mutex.Unlock()
+		if delay > 0 {
+			select {
+			case <-poller.resumed:
+			case <-time.After(delay):
+			}
 			continue
-		} else if err != nil {
-			panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", descriptor, err))
 		}
-		findConnections(events[:count], connections)
-		dispatchEvents(events[:count], connections[:count])
-		clear(connections[:count])
+		pollEvents(descriptor, true)
 		// A blocking system call keeps this thread's runnable goroutines waiting until the runtime notices.
 		runtime.Gosched()
 	}
+}
+
+// pollEvents dispatches the events of one epoll_wait, and returns their number.
+func pollEvents(descriptor int, shouldWait bool) int {
+	buffer := pollBuffers.Get().(*pollBuffer)
+	defer pollBuffers.Put(buffer)
+	timeout := 0
+	if shouldWait {
+		timeout = -1
+	}
+	count, err := unix.EpollWait(descriptor, buffer.events[:], timeout)
+	if errors.Is(err, unix.EINTR) {
+		return 0
+	} else if err != nil {
+		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", descriptor, err))
+	}
+	events, connections := buffer.events[:count], buffer.connections[:count]
+	findConnections(events, connections)
+	dispatchEvents(events, connections)
+	clear(connections)
+	return count
 }
 
 // findConnections sets connections[i] to the subject of events[i], or to nil if that has been closed.

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -33,4 +34,27 @@ func TestPendingEventOfAClosedConnectionDoesNotReachTheNextOwnerOfItsDescriptor(
 		}
 	}
 	t.Fatal("no connection reused the descriptor of its predecessor")
+}
+
+func TestInputAfterPollStreamsArrivesWithTheNextCallOrAfterItsDelay(t *testing.T) {
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	receiver := testutil.Must(newPolledConn(testutil.Must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)))
+	defer func() { testutil.RequireNoError(t, receiver.Close()) }()
+	sender := testutil.Must(listener.Accept())
+	defer sender.Close()
+	defer PollStreams(0)
+	// An epoll_wait that has begun before PollStreams still reports one arrival, so each delay is used twice.
+	for _, maxDelay := range []time.Duration{time.Hour, time.Hour, 0, 0, time.Millisecond, time.Millisecond} {
+		PollStreams(maxDelay)
+		testutil.Must(sender.Write([]byte{1}))
+		for deadline := time.Now().Add(time.Minute); !receiver.mayHaveInput.Load(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("no input was reported with maxDelay %s", maxDelay)
+			} else if maxDelay == time.Hour {
+				PollStreams(maxDelay)
+			}
+		}
+		testutil.Must(receiver.Read(make([]byte, 2)))
+	}
 }

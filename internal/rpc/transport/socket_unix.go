@@ -18,7 +18,7 @@ func (c *Conn) sendWithoutBlocking(data []byte) (sentCount int, err error) {
 	}
 	var writeError error
 	err = c.rawConn.Write(func(descriptor uintptr) bool {
-		sentCount, writeError = syscall.Write(int(descriptor), data)
+		sentCount, writeError = writeDescriptor(int(descriptor), data)
 		return true
 	})
 	if errors.Is(writeError, syscall.EAGAIN) || errors.Is(writeError, syscall.EINTR) {

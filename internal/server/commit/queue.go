@@ -18,8 +18,6 @@ const (
 	// maxBatchBytes and maxBatchEvents are the soft limits of one batch of checks.
 	maxBatchBytes  = 2 << 20
 	maxBatchEvents = 2000
-	// batchDepth is the depth of the queue's replica.Pacer.
-	batchDepth = 8
 	// minEventInterval spaces the events beyond an entry's first. They cost a replica far less than a
 	// view, so an upload would otherwise leave all views behind (journal/commit-path.md).
 	minEventInterval = 4 * time.Microsecond
@@ -43,7 +41,7 @@ type Queue struct {
 	observeStages func(*StageTimes)
 	// pendingBytes is the shard's part of the budget.
 	pendingBytes      atomic.Int64
-	requestSubmission func()
+	requestSubmission func(isBacklog bool)
 	// isDelayed is set while a timer will request the next submission.
 	isDelayed atomic.Bool
 	// nextBatchTime, batch and unchecked belong to SubmitNextBatch.
@@ -55,12 +53,12 @@ type Queue struct {
 	// mutex guards the fields below, and each writer's admission.Source.
 	mutex     sync.Mutex
 	admission *admission.Queue[*attempt]
-	pacer     replica.Pacer
 	isClosed  bool
 }
 
 // NewQueue returns the queue of a shard. requestSubmission must cause a call of SubmitNextBatch, and must not block.
-func NewQueue(name entry.ShardName, shardID entry.Hash, shard Target, budget *Budget, observeStages func(*StageTimes), requestSubmission func()) *Queue {
+// It may let more entries arrive first, unless isBacklog is set.
+func NewQueue(name entry.ShardName, shardID entry.Hash, shard Target, budget *Budget, observeStages func(*StageTimes), requestSubmission func(isBacklog bool)) *Queue {
 	return &Queue{
 		name: name, shardID: shardID, shard: shard, budget: budget, observeStages: observeStages, requestSubmission: requestSubmission,
 		admission: admission.NewQueue[*attempt](&budget.Admission), batch: admission.Batch[*attempt]{MaxBytes: maxBatchBytes, MaxEvents: maxBatchEvents},
@@ -73,17 +71,18 @@ func (q *Queue) SubmitNextBatch() {
 		if q.canAdmit() && !q.isDelayed.Swap(true) {
 			time.AfterFunc(delay, func() {
 				q.isDelayed.Store(false)
-				q.requestSubmission()
+				q.requestSubmission(true)
 			})
 		}
 		return
 	}
-	if interval := q.takeBatch(); len(q.batch.Items) > 0 {
-		q.nextBatchTime = time.Now().Add(interval)
+	hasBacklog := q.takeBatch()
+	if len(q.batch.Items) > 0 {
+		q.nextBatchTime = time.Now().Add(time.Duration(q.batch.EventCount-len(q.batch.Items)) * minEventInterval)
 		q.submitBatch()
 	}
 	if q.canAdmit() {
-		q.requestSubmission()
+		q.requestSubmission(hasBacklog)
 	}
 }
 
@@ -125,7 +124,7 @@ func (q *Queue) enqueue(source *writer, attempts []*attempt) {
 	canAdmit := q.admission.CanAdmit()
 	q.mutex.Unlock()
 	if canAdmit && !q.isDelayed.Load() {
-		q.requestSubmission()
+		q.requestSubmission(false)
 	}
 }
 
@@ -140,14 +139,12 @@ func (q *Queue) refuseBacklog(source *writer) {
 	refuseAll(waiting, q.newOverloadedError())
 }
 
-// takeBatch fills q.batch, and returns the time until the next batch.
-func (q *Queue) takeBatch() (interval time.Duration) {
+// takeBatch fills q.batch, and reports whether only its size left entries behind.
+func (q *Queue) takeBatch() (hasBacklog bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.admission.Admit(time.Now(), &q.batch); !q.admission.CanAdmit() {
-		interval = q.pacer.ComputeInterval(len(q.batch.Items), batchDepth)
-	}
-	return max(interval, time.Duration(q.batch.EventCount-len(q.batch.Items))*minEventInterval)
+	q.admission.Admit(time.Now(), &q.batch)
+	return q.admission.CanAdmit()
 }
 
 // submitBatch submits the entries of q.batch that have not expired and pass their checks.
@@ -214,7 +211,6 @@ func (q *Queue) CompleteBatch(start *verifier.Chain, applied *replica.Applied, s
 			if saved = append(saved, pending); pending.stageTimes != nil {
 				pending.stageTimes[StageReplicate] = startTime.Sub(pending.arrivedAt)
 				pending.endStage(StageApply)
-				q.recordLatency(pending.stageTimes[StageReplicate] - pending.stageTimes[StageCheck])
 			}
 		}
 	}
@@ -222,12 +218,6 @@ func (q *Queue) CompleteBatch(start *verifier.Chain, applied *replica.Applied, s
 	if q.heads.addBatch(start, applied.Verified.GetRecords(), saved); len(rejected) > 0 {
 		q.Complete(rejected, nil)
 	}
-}
-
-func (q *Queue) recordLatency(sample time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.pacer.RecordLatency(sample)
 }
 
 // Complete delivers the verdicts and failures of submitted entries, and ignores any other tags.
@@ -275,6 +265,6 @@ func (q *Queue) releaseSubmitted(finished []*attempt, records []verifier.Record)
 	hasOpened := !couldAdmit && q.admission.CanAdmit()
 	q.mutex.Unlock()
 	if hasOpened {
-		q.requestSubmission()
+		q.requestSubmission(true)
 	}
 }

@@ -38,9 +38,9 @@ type fakeShard struct {
 
 func startShard(t *testing.T, budget *Budget) *fakeShard {
 	shard := &fakeShard{state: getTestLog().CopyVerifier()}
-	scheduler := schedule.New(0, nil)
+	scheduler := schedule.New(schedule.Config{})
 	task := scheduler.NewGroup().NewTask(func() { shard.queue.SubmitNextBatch() })
-	shard.queue = NewQueue("nl/rtm", getTestLog().ID, shard, budget, func(*StageTimes) {}, task.Schedule)
+	shard.queue = NewQueue("nl/rtm", getTestLog().ID, shard, budget, func(*StageTimes) {}, func(bool) { task.Schedule() })
 	shard.queue.PublishHead(&transport.ReceiptHead{Size: 1 << 20})
 	task.Start()
 	t.Cleanup(func() {

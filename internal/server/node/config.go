@@ -23,7 +23,7 @@ const (
 	DefaultLocalHistoryBytes  = 2 << 30
 	DefaultMaxPendingBytes    = 256 << 20
 	DefaultMaxReplayedRecords = 4 << 20
-	DefaultRoundInterval      = 8 * time.Millisecond
+	DefaultRoundInterval      = 3 * time.Millisecond
 	DefaultScrubInterval      = 7 * 24 * time.Hour
 )
 
@@ -73,8 +73,8 @@ type Config struct {
 	MaxStaleness Duration `json:"max_staleness,omitempty"`
 	// ScrubInterval is the time between two background checks of each shard's segments.
 	ScrubInterval Duration `json:"scrub_interval,omitempty"`
-	// RoundInterval is the shortest period at which many active quiet shards admit appends, to share their
-	// wakeups, packets and syncs. A negative value turns that off, which trades CPU for latency (journal/quiet-shards.md).
+	// RoundInterval is the shortest period at which a node under load admits appends, to share their
+	// wakeups, packets and syncs. A negative value turns that off, which trades CPU for latency (journal/decisions/append-path.md).
 	RoundInterval Duration `json:"round_interval,omitempty"`
 	// MaxPendingBytes bounds the memory of appends that have no result yet.
 	MaxPendingBytes int64 `json:"max_pending_bytes,omitempty"`

@@ -383,10 +383,10 @@ func (n *Node) completeEnvironment() {
 	env.Monitor = replica.NewMonitor(env.Self, env.Clock)
 	env.Network = peer.NewNetwork(env.Self, n.credentials.certificate.Load, (*peerHandler)(n), n.logger)
 	env.Network.Locator = n.credentials.locator
-	env.Scheduler = schedule.New(time.Duration(n.config.RoundInterval), func() {
-		env.Network.Flush()
+	env.Scheduler = schedule.New(schedule.Config{RoundInterval: time.Duration(n.config.RoundInterval), ReadRequests: transport.PollStreams, Flush: func() {
 		env.Log.Flush()
-	})
+		env.Network.Flush()
+	}})
 	n.addCleanup(env.Scheduler.Close)
 	env.Checks = shard.NewSignatureChecks(env.Scheduler)
 	env.Revocations = revocations.NewPool(getRegistryID(n.registry.GetVersion().State))

@@ -202,7 +202,7 @@ func (n *Network) isAllowed(target *link, conn *transport.Conn, group uint64) bo
 func (n *Network) Flush() {
 	for _, target := range *n.links.Load() {
 		if queue := target.queue.Load(); queue != nil && queue.hasDeferred.Swap(false) {
-			queue.hasMessages.Notify()
+			queue.flushMessages()
 		}
 	}
 }

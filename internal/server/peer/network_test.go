@@ -158,3 +158,22 @@ func TestMessagesStayInOrderAcrossPlainAndCompressedFrames(t *testing.T) {
 		t.Fatal("the received payloads differ from the sent ones")
 	}
 }
+
+func TestFlushNeitherBlocksNorReordersWhileThePeerReadsNothing(t *testing.T) {
+	authorities := x509.NewCertPool()
+	first, second := startNode(t, 1, authorities), startNode(t, 2, authorities)
+	second.network.SetPeers([]Node{first.Node}, authorities)
+	first.network.SetPeers([]Node{second.Node}, authorities)
+	first.expectEvent(t, "connect 2")
+	second.expectEvent(t, "connect 1")
+	// The messages exceed the receiver's event channel and the kernel's socket buffers.
+	const messageCount = 5000
+	padding := bytes.Repeat([]byte("x"), 4<<10)
+	for i := range messageCount {
+		first.network.Send(2, Message{Type: transport.FramePeerBase, Group: 7, Parts: [][]byte{fmt.Append(nil, i), padding}, IsDeferred: true})
+		first.network.Flush()
+	}
+	for i := range messageCount {
+		second.expectEvent(t, fmt.Sprintf("message 1 7 %d%s", i, padding))
+	}
+}

@@ -19,6 +19,8 @@ const (
 	maxQueueBytes = 128 << 20
 	// maxWriteBytes is the soft limit of one write to the connection.
 	maxWriteBytes = 256 << 10
+	// maxFlushedBytes is the most that Network.Flush sends on its caller's goroutine.
+	maxFlushedBytes = 128 << 10
 	// minCompressedBytes is the size from which a frame has enough entries to share their headers.
 	minCompressedBytes = 4 << 10
 	// groupBytes is the size of the group number that starts each frame's payload.
@@ -49,7 +51,8 @@ type groupQueue struct {
 	byteCount int
 }
 
-// sendQueue holds the messages for one connection, and serves the groups round-robin.
+// sendQueue holds the messages for one connection, and serves the groups round-robin. writeMutex is held
+// from taking messages until they are written, and is taken before mutex, which guards the queued messages.
 type sendQueue struct {
 	// hasMessages wakes runWriter, and hasDeferred is set while that is left to Network.Flush.
 	hasDeferred atomic.Bool
@@ -59,8 +62,13 @@ type sendQueue struct {
 	shouldCompress bool
 	// preface is that of the Network, or nil if the peer accepts none.
 	preface *atomic.Pointer[Message]
-	// buffer and scratch belong to runWriter.
+
+	writeMutex      sync.Mutex
+	taken           []Message
+	sentPreface     *Message
 	buffer, scratch []byte
+	// hasUnsentBytes is set while runWriter has to finish a write of flushMessages.
+	hasUnsentBytes bool
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupQueue
@@ -75,30 +83,63 @@ func newSendQueue(conn *transport.Conn, shouldCompress bool) *sendQueue {
 
 // runWriter sends the queued messages until ctx ends or a write fails.
 func (q *sendQueue) runWriter(ctx context.Context) {
-	var messages []Message
-	var sentPreface *Message
 	for {
-		if messages = q.take(messages[:0]); len(messages) == 0 {
+		q.writeMutex.Lock()
+		var err error
+		hasWritten := q.encodeQueued() || q.hasUnsentBytes
+		if q.hasUnsentBytes = false; hasWritten {
+			_, err = q.conn.Write(q.buffer)
+		}
+		q.writeMutex.Unlock()
+		if err != nil {
+			return
+		}
+		if !hasWritten {
 			select {
 			case <-q.hasMessages:
-				continue
 			case <-ctx.Done():
 				return
 			}
 		}
-		q.buffer = q.buffer[:0]
-		if q.preface != nil && q.preface.Load() != sentPreface {
-			sentPreface = q.preface.Load()
-			q.encodeMessage(*sentPreface)
-		}
-		for _, message := range messages {
-			q.encodeMessage(message)
-		}
-		clear(messages)
-		if _, err := q.conn.Write(q.buffer); err != nil {
-			return
+	}
+}
+
+// flushMessages sends a short queue itself, as far as that does not block, and leaves the rest to runWriter.
+func (q *sendQueue) flushMessages() {
+	if q.getQueuedBytes() > maxFlushedBytes || !q.writeMutex.TryLock() {
+		q.hasMessages.Notify()
+		return
+	}
+	defer q.writeMutex.Unlock()
+	if !q.hasUnsentBytes && q.encodeQueued() {
+		isSent, err := q.conn.TryWrite(q.buffer)
+		if q.hasUnsentBytes = !isSent; err != nil {
+			q.conn.Close()
 		}
 	}
+	if q.hasUnsentBytes || q.getQueuedBytes() > 0 {
+		q.hasMessages.Notify()
+	}
+}
+
+func (q *sendQueue) getQueuedBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.byteCount
+}
+
+// encodeQueued fills q.buffer with the next messages, and reports whether there were any.
+func (q *sendQueue) encodeQueued() bool {
+	q.buffer, q.taken = q.buffer[:0], q.take(q.taken[:0])
+	if len(q.taken) > 0 && q.preface != nil && q.preface.Load() != q.sentPreface {
+		q.sentPreface = q.preface.Load()
+		q.encodeMessage(*q.sentPreface)
+	}
+	for _, message := range q.taken {
+		q.encodeMessage(message)
+	}
+	clear(q.taken)
+	return len(q.buffer) > 0
 }
 
 // add queues message, or returns false if a limit is reached.

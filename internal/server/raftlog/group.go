@@ -39,11 +39,8 @@ func (g *Group) HasLostWrites() bool { return g.hasLostWrites }
 
 // Append writes one nonempty record for each list of parts, the last of which is write number
 // lastWrite. The parts must not change. It calls onDurable, which must not block, once they are synced, and never if the
-// log fails. With isDeferred, the sync may wait for Log.Flush.
-func (g *Group) Append(writes [][][]byte, lastWrite uint64, isDeferred bool, onDurable func()) {
-	if !isDeferred {
-		defer g.log.Flush()
-	}
+// log fails. The sync may wait for Log.Flush.
+func (g *Group) Append(writes [][][]byte, lastWrite uint64, onDurable func()) {
 	records, byteCount := make([]wal.Record, len(writes)), int64(0)
 	for i, parts := range writes {
 		records[i] = wal.Record{Group: g.number, Parts: parts}

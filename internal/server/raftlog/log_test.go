@@ -56,7 +56,8 @@ func (d disk) expectRecords(expected ...string) Identity {
 
 func appendDurably(group *Group, write uint64, data []byte) {
 	isDurable := make(chan struct{})
-	group.Append([][][]byte{{data[:1], data[1:]}}, write, false, func() { close(isDurable) })
+	group.Append([][][]byte{{data[:1], data[1:]}}, write, func() { close(isDurable) })
+	group.log.Flush()
 	<-isDurable
 }
 
@@ -166,7 +167,8 @@ func openRewritingGroup(t *testing.T, log *Log) {
 		for write := uint64(1); ; write++ {
 			select {
 			case <-requests:
-				group.Append([][][]byte{{[]byte("restated")}}, write, false, func() {})
+				group.Append([][][]byte{{[]byte("restated")}}, write, func() {})
+				group.log.Flush()
 				group.Release(write)
 			case <-t.Context().Done():
 				return

@@ -37,6 +37,8 @@ type Message struct {
 	To NodeID
 	// Parts are concatenated to form the frame. They share memory with the log and are immutable.
 	Parts [][]byte
+	// CanWait is set if no request depends on the message, so that it may leave with the next one or with a ping.
+	CanWait bool
 }
 
 // Write is one WAL record.

@@ -66,7 +66,7 @@ func (r *Replica) receiveBundle(from NodeID, d *decoder) error {
 	if received.recipients = recipients; len(recipients) > 0 {
 		received.hash = sha256.Sum256(received.data)
 	}
-	r.queueBundle(queuedBundle{received, header.number})
+	r.queueBundle(queuedBundle{bundle: received, number: header.number})
 	return nil
 }
 

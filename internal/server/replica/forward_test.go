@@ -82,7 +82,7 @@ func TestLeaderSendsOnlyTheBodiesThatAFollowerLacks(t *testing.T) {
 func TestLeaderStepsDownWithAQueuedBundleThatAnEqualOneHasAnswered(t *testing.T) {
 	g := newInstantGroup(t)
 	leader, follower := g.replicas[1], g.replicas[2]
-	leader.proposer.pacer.RecordLatency(maxPacedLatency)
+	leader.proposer.pacer.origins = []bundleOrigin{{node: 3, arrivedAt: g.now - maxBundlePeriod, period: maxBundlePeriod, entryCount: minPeriodicEntries}}
 	prepared := &verifier.Prepared{Data: make([]byte, maxProposalBytes*3/4)}
 	follower.Submit(Submission{Prepared: prepared, Tag: 1})
 	g.deliverMessages(2, follower.TakeEffects().Messages)

@@ -5,22 +5,42 @@ import (
 	"time"
 )
 
-func TestPacerFollowsTheMeasuredLatency(t *testing.T) {
-	const depth, busyEntryCount = 2, 1000
-	var pacer Pacer
-	if interval := pacer.ComputeInterval(busyEntryCount, depth); interval != 0 {
-		t.Errorf("the interval before the first sample is %s, expected 0", interval)
-	}
-	for _, latency := range []time.Duration{8 * time.Millisecond, time.Hour, time.Millisecond} {
-		for range 10 * latencySmoothing {
-			pacer.RecordLatency(latency)
+func TestPacerWaitsOnlyForBundlesOfTheSameRound(t *testing.T) {
+	const tick, periodTicks, roundCount = 100 * time.Microsecond, 30, 100
+	for name, test := range map[string]struct {
+		// offsets holds the tick within a round at which each origin's bundle arrives.
+		offsets                                         []int
+		entryCount, proposalsPerRound, longestWaitTicks int
+	}{
+		"one origin":    {[]int{0}, 40, 1, 0},
+		"aligned":       {[]int{0, 2, 3}, 40, 1, 3},
+		"a long hop":    {[]int{0, 11, 13}, 40, 1, 13},
+		"a longer hop":  {[]int{0, 22, 24}, 40, 1, 8},
+		"wrong clocks":  {[]int{0, 1, 16}, 40, 2, 15},
+		"small bundles": {[]int{0, 2, 3}, minPeriodicEntries - 1, 3, 0},
+	} {
+		var p pacer
+		proposalCount, longestWaitTicks, queuedTick := 0, 0, -1
+		for now := range 2 * roundCount * periodTicks {
+			if now == roundCount*periodTicks {
+				proposalCount, longestWaitTicks = 0, 0
+			}
+			for index, offset := range test.offsets {
+				if now%periodTicks == offset {
+					if p.recordArrival(&bundle{origin: NodeID(index + 1), entryCount: test.entryCount}, time.Duration(now)*tick); queuedTick < 0 {
+						queuedTick = now
+					}
+				}
+			}
+			if queuedTick >= 0 && p.computeDeadline(time.Duration(queuedTick)*tick) <= time.Duration(now)*tick {
+				proposalCount, longestWaitTicks, queuedTick = proposalCount+1, max(longestWaitTicks, now-queuedTick), -1
+			}
 		}
-		expected := min(latency, maxPacedLatency) / depth
-		if interval := pacer.ComputeInterval(busyEntryCount, depth); (interval - expected).Abs() > expected/100 {
-			t.Errorf("the interval at a latency of %s is %s, expected %s", latency, interval, expected)
+		if proposalCount < roundCount || proposalCount > test.proposalsPerRound*roundCount || longestWaitTicks > test.longestWaitTicks {
+			t.Errorf("%s: %d proposals with a longest wait of %d ticks, expected %d to %d with at most %d", name, proposalCount, longestWaitTicks, roundCount, test.proposalsPerRound*roundCount, test.longestWaitTicks)
 		}
-		if interval := pacer.ComputeInterval(1, depth); interval > intervalPerEntry {
-			t.Errorf("the interval after one entry at a latency of %s is %s, expected at most %s", latency, interval, intervalPerEntry)
+		if queuedAt := (2*roundCount + 2) * periodTicks * tick; p.computeDeadline(queuedAt) != queuedAt {
+			t.Errorf("%s: a bundle waits for origins that have missed two rounds", name)
 		}
 	}
 }

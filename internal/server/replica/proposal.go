@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
@@ -28,9 +27,8 @@ type Proposal struct {
 	prepared        []*verifier.Prepared
 	// tags is parallel to prepared, or nil. It is set at the commit, for this replica's submissions.
 	tags []any
-	// checkpointTags and proposedAt exist only on the proposing leader.
+	// checkpointTags exist only on the proposing leader.
 	checkpointTags []any
-	proposedAt     time.Duration
 }
 
 func newReceivedProposal(shardID entry.Hash, data []byte) *Proposal {

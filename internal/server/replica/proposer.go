@@ -23,8 +23,6 @@ const (
 	submissionOverheadBytes = 512
 	maxProposalEntries      = maxProposalBytes/submissionOverheadBytes + 1
 	overloadRetryDelay      = 50 * time.Millisecond
-	// proposalDepth is the Pacer's depth for proposals, of which a full one never waits.
-	proposalDepth = 2
 	// checkpointTimerInterval spaces the empty proposals that carry a timestamp to an idle shard.
 	checkpointTimerInterval = 10 * time.Second
 )
@@ -34,8 +32,7 @@ type proposer struct {
 	queue          []queuedBundle
 	queuedBytes    int
 	checkpointTags []any
-	nextProposalAt time.Duration
-	pacer          Pacer
+	pacer          pacer
 	// proposals holds, by index, the proposals in the log that are not queued for the Applier.
 	proposals map[uint64]*Proposal
 	// buffer is reused, because the Raft library copies each proposal.
@@ -45,7 +42,8 @@ type proposer struct {
 type queuedBundle struct {
 	*bundle
 	// number identifies the bundle at its origin.
-	number uint64
+	number   uint64
+	queuedAt time.Duration
 }
 
 // queueBundle adds a bundle to the leader's next proposals.
@@ -55,6 +53,8 @@ func (r *Replica) queueBundle(added queuedBundle) {
 		r.refuseBundle(added, true)
 		return
 	}
+	added.queuedAt = r.now.Monotonic
+	p.pacer.recordArrival(added.bundle, added.queuedAt)
 	p.queue = append(p.queue, added)
 	p.queuedBytes += added.getCost()
 }
@@ -163,10 +163,9 @@ func (r *Replica) proposeQueued() {
 	r.proposeEpoch()
 	for len(p.queue)+len(p.checkpointTags) > 0 && r.getProposalDelay() == 0 && r.canPropose() {
 		var bundles []*bundle
-		count, size, entryCount := 0, 0, 0
+		count, size := 0, 0
 		for ; count < len(p.queue) && (count == 0 || size+p.queue[count].getCost() <= maxProposalBytes); count++ {
 			bundles, size = append(bundles, p.queue[count].bundle), size+p.queue[count].getCost()
-			entryCount += p.queue[count].entryCount
 		}
 		if !r.propose(bundles, p.checkpointTags) {
 			return
@@ -178,14 +177,14 @@ func (r *Replica) proposeQueued() {
 			p.queue = p.queue[count:]
 		}
 		p.queuedBytes -= size
-		p.checkpointTags, p.nextProposalAt = nil, r.now.Monotonic+p.pacer.ComputeInterval(entryCount, proposalDepth)
+		p.checkpointTags = nil
 	}
 }
 
 // getProposalDelay returns how long the queued bundles wait for more.
 func (r *Replica) getProposalDelay() time.Duration {
 	if p := &r.proposer; len(p.queue) > 0 && p.queuedBytes < maxProposalBytes {
-		return max(p.nextProposalAt-r.now.Monotonic, 0)
+		return max(p.pacer.computeDeadline(p.queue[0].queuedAt)-r.now.Monotonic, 0)
 	}
 	return 0
 }
@@ -213,7 +212,7 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 	}
 	timestamp = max(timestamp, r.applied.minTimestamp, r.log.findLastTimestamp())
 	p := &r.proposer
-	proposal := &Proposal{shardID: r.config.ShardID, bundles: bundles, timestamp: timestamp, needsCheckpoint: len(checkpointTags) > 0, checkpointTags: checkpointTags, proposedAt: r.now.Monotonic}
+	proposal := &Proposal{shardID: r.config.ShardID, bundles: bundles, timestamp: timestamp, needsCheckpoint: len(checkpointTags) > 0, checkpointTags: checkpointTags}
 	if dueAt := r.pipeline.idleCheckpointDueAt; len(bundles) == 0 && dueAt != 0 && timestamp >= dueAt {
 		proposal.needsCheckpoint = true
 	}
@@ -279,8 +278,6 @@ func (r *Replica) takeProposal(e *raftpb.Entry) *Proposal {
 	proposal := r.proposer.proposals[e.GetIndex()]
 	if proposal == nil {
 		proposal = newReceivedProposal(r.config.ShardID, e.GetData())
-	} else if proposal.proposedAt != 0 {
-		r.proposer.pacer.RecordLatency(r.now.Monotonic - proposal.proposedAt)
 	}
 	delete(r.proposer.proposals, e.GetIndex())
 	proposal.tags = r.submitter.takeTags(e, r.now.Monotonic)

@@ -231,7 +231,17 @@ func (r *Replica) sendRaftMessage(m *raftpb.Message) {
 		}
 		parts = r.replaceBundles(m, parts)
 	}
-	r.sendParts(getNode(m.GetTo()), parts...)
+	r.effects.Messages = append(r.effects.Messages, Message{To: getNode(m.GetTo()), Parts: parts, CanWait: r.recordAcknowledgement(m)})
+}
+
+// recordAcknowledgement reports whether m repeats the previous acknowledgement, as the answer to a new commit index does.
+func (r *Replica) recordAcknowledgement(m *raftpb.Message) (isRepeated bool) {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
+		return false
+	}
+	previous := r.acknowledged
+	r.acknowledged = entryID{term: m.GetTerm(), index: m.GetIndex()}
+	return r.acknowledged == previous
 }
 
 func (r *Replica) setRole(role raft.StateType, leader uint64) {

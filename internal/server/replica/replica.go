@@ -80,8 +80,10 @@ type Replica struct {
 	reports    reportCollector
 	planner    membershipPlanner
 
-	lastSummary statusSummary
-	isClosed    bool
+	// acknowledged holds the term and index of the last append response.
+	acknowledged entryID
+	lastSummary  statusSummary
+	isClosed     bool
 }
 
 // localState is what a Replica shares with its components. Only the Replica steps the Raft library.

@@ -56,7 +56,8 @@ type pendingBundle struct {
 
 // Submit queues entries for the next proposals, in order. Any replica takes them.
 func (r *Replica) Submit(submissions ...Submission) {
-	s, deadline := &r.submitter, r.config.Clock().Monotonic+forwardTimeout
+	r.now = r.config.Clock()
+	s, deadline := &r.submitter, r.now.Monotonic+forwardTimeout
 	for submissions = insertPrefixElements(submissions); len(submissions) > 0; {
 		s.lastNumber++
 		added := &pendingBundle{bundle: newBundle(r.config.Node, submissions), number: s.lastNumber, deadline: deadline}
@@ -96,7 +97,7 @@ func (r *Replica) dispatchSubmissions() {
 		next.copyCount++
 		s.dispatchedCount++
 		if r.isLeader() {
-			r.queueBundle(queuedBundle{next.bundle, next.number})
+			r.queueBundle(queuedBundle{bundle: next.bundle, number: next.number})
 		} else {
 			r.sendBundle(next)
 		}

@@ -15,88 +15,158 @@ func runScheduler(t *testing.T, test func(t *testing.T, s *Scheduler, flushCount
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		var flushCount atomic.Int32
-		s := New(testInterval, func() { flushCount.Add(1) })
+		s := New(Config{RoundInterval: testInterval, ReadRequests: func(time.Duration) {}, Flush: func() { flushCount.Add(1) }})
 		defer s.Close() //nolint:errcheck // It never fails.
 		test(t, s, &flushCount)
 	})
 }
 
 func startRounds(s *Scheduler) {
-	for range minRoundEntries {
+	for range minSpreadEntries {
 		s.NewGroup().RecordLoad(1, 1000)
 	}
 }
 
-func TestOnlyManyQuietGroupsUseRounds(t *testing.T) {
+func TestOnlyQuietGroupsOfALoadedNodeUseSteps(t *testing.T) {
 	runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
 		quiet, busy := s.NewGroup(), s.NewGroup()
-		for range 400 {
+		for range busyEntries - 2 {
 			quiet.RecordLoad(1, 1000)
 		}
-		if quiet.UsesRounds() {
+		if quiet.UsesSteps() {
 			t.Fatal("one active group uses rounds")
 		}
 		busy.RecordLoad(1, busyBytes)
-		if startRounds(s); !quiet.UsesRounds() || busy.UsesRounds() {
+		if startRounds(s); !quiet.UsesSteps() || busy.UsesSteps() {
 			t.Fatal("expected rounds for the quiet group only")
 		}
-		if time.Sleep(roundWindowCount * loadWindow); !quiet.UsesRounds() {
+		if time.Sleep(roundWindowCount * loadWindow); !quiet.UsesSteps() {
 			t.Fatal("a stall ended the rounds")
 		}
-		if time.Sleep(loadWindow); quiet.UsesRounds() {
+		if time.Sleep(loadWindow); quiet.UsesSteps() {
 			t.Fatal("the rounds continue without load")
 		}
 	})
 }
 
-func TestStepsShareFlushesAndPassABlockedTask(t *testing.T) {
+func TestStepStartsAtOnceAndEndsWithOneFlush(t *testing.T) {
 	runScheduler(t, func(t *testing.T, s *Scheduler, flushCount *atomic.Int32) {
-		const stepCount, tasksPerStep = 10, 20
+		const taskCount = 20
 		startRounds(s)
-		s.NewGroup().NewTask(func() { <-t.Context().Done() }).Start()
 		var runCount atomic.Int32
-		for range stepCount * tasksPerStep {
-			group, startTime := s.NewGroup(), time.Now()
-			group.NewTask(func() {
-				if runCount.Add(1); time.Since(startTime) > stepInterval {
-					t.Errorf("a task waited for %s", time.Since(startTime))
-				}
-				group.RequestFlush()
-			}).Start()
-			time.Sleep(stepInterval / tasksPerStep)
-		}
-		time.Sleep(time.Second)
-		if runCount.Load() != stepCount*tasksPerStep || flushCount.Load() < stepCount || flushCount.Load() > stepCount+1 {
-			t.Fatalf("%d tasks ran with %d flushes in %d steps", runCount.Load(), flushCount.Load(), stepCount)
+		s.NewGroup().NewTask(func() {
+			for range taskCount {
+				group := s.NewGroup()
+				group.NewTask(func() {
+					runCount.Add(1)
+					group.RequestFlush()
+				}).Start()
+			}
+		}).Start()
+		if synctest.Wait(); runCount.Load() != taskCount || flushCount.Load() != 1 {
+			t.Fatalf("%d tasks ran with %d flushes, expected %d with 1", runCount.Load(), flushCount.Load(), taskCount)
 		}
 	})
 }
 
-func TestRoundsFollowTheWallClockAndTheLatency(t *testing.T) {
+func TestBlockedTasksDelayOnlyTheirOwnStep(t *testing.T) {
+	runScheduler(t, func(t *testing.T, s *Scheduler, flushCount *atomic.Int32) {
+		startRounds(s)
+		for range 2 {
+			s.NewGroup().NewTask(func() { <-t.Context().Done() }).Start()
+		}
+		for index, delay := range []time.Duration{maxStepDuration + stepWorkerInterval, 0} {
+			group := s.NewGroup()
+			group.NewTask(group.RequestFlush).Start()
+			time.Sleep(delay)
+			if synctest.Wait(); int(flushCount.Load()) != index+1 {
+				t.Fatalf("step %d has not flushed after %s", index, delay)
+			}
+		}
+	})
+}
+
+func TestAdmissionWaitsForARoundOnlyUnderLoad(t *testing.T) {
 	runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
-		for _, test := range []struct{ latency, expectedInterval time.Duration }{
-			{time.Millisecond, testInterval}, {testInterval * 3 / 2, 2 * testInterval}, {time.Hour, maxRoundScale * testInterval}, {time.Millisecond, testInterval},
+		var runCount, readDelay atomic.Int64
+		s.config.ReadRequests = func(maxDelay time.Duration) { readDelay.Store(int64(maxDelay)) }
+		requireState := func(expectedCount int64, isReadingDelayed bool) {
+			t.Helper()
+			if synctest.Wait(); runCount.Load() != expectedCount || readDelay.Load() > 0 != isReadingDelayed {
+				t.Fatalf("%d runs and a read delay of %d ns, expected %d runs and a delay: %t", runCount.Load(), readDelay.Load(), expectedCount, isReadingDelayed)
+			}
+		}
+		group := s.NewGroup()
+		task := group.NewTask(func() { runCount.Add(1) })
+		task.Start()
+		requireState(1, false)
+		task.ScheduleInRound()
+		requireState(2, false)
+		group.RecordLoad(busyEntries, 0)
+		task.ScheduleInRound()
+		requireState(2, false)
+		task.Schedule()
+		requireState(3, false)
+		time.Sleep(testInterval)
+		requireState(4, true)
+		time.Sleep(testInterval)
+		requireState(4, false)
+	})
+}
+
+func TestRoundsFollowTheWallClockAndTheirLateness(t *testing.T) {
+	runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
+		group, roundTimes, delays := s.NewGroup(), make(chan time.Time, 1), make(chan time.Duration)
+		defer close(delays)
+		task := group.NewTask(func() {})
+		s.config.ReadRequests = func(maxDelay time.Duration) {
+			if maxDelay == 0 {
+				return
+			}
+			roundTimes <- time.Now()
+			if delay, isOpen := <-delays; isOpen {
+				time.Sleep(delay)
+				group.RecordLoad(busyEntries, 0)
+				task.ScheduleInRound()
+			}
+		}
+		task.Start()
+		startRounds(s)
+		task.ScheduleInRound()
+		previous, latest := time.Time{}, <-roundTimes
+		for _, test := range []struct{ lateness, expectedInterval time.Duration }{
+			{time.Millisecond, testInterval}, {testInterval * 3 / 4, 2 * testInterval}, {7 * testInterval, maxRoundScale * testInterval}, {time.Millisecond, testInterval},
 		} {
-			startRounds(s)
-			group, runTimes := s.NewGroup(), make(chan time.Time, 100)
-			for range 10 * latencySmoothing {
-				group.RecordLatency(test.latency)
+			for range 10 * latenessSmoothing {
+				delays <- test.lateness
+				previous, latest = latest, <-roundTimes
 			}
-			task := group.NewAdmissionTask(func() { runTimes <- time.Now() })
-			task.Start()
-			for start := time.Now(); time.Since(start) < 3*test.expectedInterval; time.Sleep(100 * time.Microsecond) {
-				task.Schedule()
+			if latest.Sub(previous) != test.expectedInterval || latest.UnixNano()%int64(test.expectedInterval) != 0 {
+				t.Errorf("lateness %s: rounds at %s and %s, expected consecutive multiples of %s", test.lateness, previous, latest, test.expectedInterval)
 			}
-			time.Sleep(test.expectedInterval)
-			task.Stop()
-			if len(runTimes) < 3 || len(runTimes) > 4 {
-				t.Fatalf("latency %s: %d admissions in three intervals of %s", test.latency, len(runTimes), test.expectedInterval)
+		}
+	})
+}
+
+func TestRunOrScheduleRunsAnIdleTaskOnceAndSchedulesARunningOne(t *testing.T) {
+	runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
+		var runCount atomic.Int32
+		var task *Task
+		task = s.NewGroup().NewTask(func() {
+			switch runCount.Add(1) {
+			case 2:
+				task.RunOrSchedule()
+			case 3:
+				<-t.Context().Done()
 			}
-			for close(runTimes); len(runTimes) > 0; {
-				if offset := (<-runTimes).UnixNano() % int64(test.expectedInterval); offset != 0 {
-					t.Fatalf("latency %s: an admission ran %d ns after a multiple of %s", test.latency, offset, test.expectedInterval)
-				}
-			}
+		})
+		task.Start()
+		synctest.Wait()
+		if task.RunOrSchedule(); runCount.Load() < 2 {
+			t.Fatal("RunOrSchedule returned before the idle task had run")
+		}
+		if synctest.Wait(); runCount.Load() != 3 {
+			t.Fatalf("the task ran %d times, expected 3", runCount.Load())
 		}
 	})
 }

@@ -3,6 +3,7 @@ package schedule
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,8 +21,8 @@ type Task struct {
 	group *Group
 	run   func()
 	phase time.Duration
-	// isAdmission makes the task wait for a round instead of a step.
-	isAdmission bool
+	// isInRound is set while the task is in Scheduler.admissions.
+	isInRound atomic.Bool
 	// runMutex is held during run.
 	runMutex sync.Mutex
 
@@ -35,13 +36,6 @@ type Task struct {
 // NewTask returns a task that does not run before Start.
 func (g *Group) NewTask(run func()) *Task {
 	return &Task{group: g, run: run, phase: rand.N[time.Duration](alarmPhaseCount) * alarmPhaseStep, isDispatched: true}
-}
-
-// NewAdmissionTask is NewTask for the task that takes new appends.
-func (g *Group) NewAdmissionTask(run func()) *Task {
-	task := g.NewTask(run)
-	task.isAdmission = true
-	return task
 }
 
 // Start runs the task for the first time.
@@ -64,6 +58,25 @@ func (t *Task) Schedule() {
 	}
 }
 
+// ScheduleInRound is Schedule at the start of the next round, or at once if the node uses no rounds.
+func (t *Task) ScheduleInRound() {
+	switch s := t.group.scheduler; {
+	case t.isInRound.Load():
+	case !s.usesRounds():
+		t.Schedule()
+	case !t.isInRound.Swap(true):
+		s.addToRound(t)
+	}
+}
+
+// RunOrSchedule is Schedule, except that the caller runs an idle task itself, which saves a wakeup, unless the task
+// belongs in a step. The caller must hold no lock that the task takes.
+func (t *Task) RunOrSchedule() {
+	if t.markRequested() && (t.group.UsesSteps() || t.runOnce()) {
+		t.dispatch()
+	}
+}
+
 func (t *Task) markRequested() (needsDispatch bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -73,19 +86,16 @@ func (t *Task) markRequested() (needsDispatch bool) {
 }
 
 func (t *Task) dispatch() {
-	switch s := t.group.scheduler; {
-	case !t.group.UsesRounds():
-		s.startWorker(t.runWhileRequested)
-	case t.isAdmission:
-		s.addToRound(t)
-	default:
+	if s := t.group.scheduler; t.group.UsesSteps() {
 		s.addToStep(t)
+	} else {
+		s.StartWorker(t.runWhileRequested)
 	}
 }
 
 func (t *Task) runWhileRequested() {
 	for t.runOnce() {
-		if t.group.UsesRounds() {
+		if t.group.UsesSteps() {
 			t.dispatch()
 			return
 		}
@@ -156,7 +166,7 @@ func (s *Scheduler) fireAlarms(deadline time.Duration) {
 		task.mutex.Unlock()
 		switch {
 		case !isCurrent || !task.markRequested():
-		case s.roundInterval > 0 && len(tasks) > maxUnbatchedAlarms && window >= task.group.busyEndWindow.Load():
+		case s.config.RoundInterval > 0 && len(tasks) > maxUnbatchedAlarms && window >= task.group.busyEndWindow.Load():
 			s.addToStep(task)
 		default:
 			task.dispatch()
@@ -171,10 +181,12 @@ type Batcher[Item any] struct {
 	items []Item
 }
 
-// NewBatcher returns a Batcher that passes its items to process, in order.
+// NewBatcher returns a Batcher that passes its items to process, in order. The step flushes first, so that the
+// work overlaps its messages and its sync.
 func NewBatcher[Item any](s *Scheduler, process func([]Item)) *Batcher[Item] {
 	b := &Batcher[Item]{}
 	b.task = s.NewGroup().NewTask(func() {
+		s.flushIfRequested()
 		b.mutex.Lock()
 		items := b.items
 		b.items = nil

@@ -17,6 +17,15 @@ import (
 // commitTarget is a Runner as a commit.Target.
 type commitTarget Runner
 
+// requestSubmission makes the commit task run. A backlog has waited already, so it waits for no round.
+func (s *Runner) requestSubmission(isBacklog bool) {
+	if isBacklog {
+		s.commitTask.Schedule()
+	} else {
+		s.commitTask.ScheduleInRound()
+	}
+}
+
 // UseVerifier implements commit.Target.
 func (t *commitTarget) UseVerifier(use func(*verifier.Verifier)) {
 	t.verifierMutex.Lock()
@@ -46,7 +55,7 @@ func (t *commitTarget) GetLatestTime() int64 {
 
 // Submit implements commit.Target.
 func (t *commitTarget) Submit(submissions []replica.Submission) {
-	if submissions = (*Runner)(t).prependKeyEntries((*Runner)(t).refuseWithoutSpace(submissions)); len(submissions) == 0 || t.raftCalls.post(func() { t.replica.Submit(submissions...) }) {
+	if submissions = (*Runner)(t).prependKeyEntries((*Runner)(t).refuseWithoutSpace(submissions)); len(submissions) == 0 || t.raftCalls.postAndRun(func() { t.replica.Submit(submissions...) }) {
 		return
 	}
 	failures, err := make([]replica.Failure, len(submissions)), (*Runner)(t).newStoppedError()
@@ -66,7 +75,7 @@ func (t *commitTarget) FindDestination() string {
 	}
 	ownCount := t.env.Monitor.GetPeer(t.env.Self).StreamCount
 	// The leaders of many quiet shards are spread already, and forwarding would add a round to each append.
-	if t.tasks.UsesRounds() {
+	if t.tasks.UsesSteps() {
 		if followsHealthyLeader && t.env.Monitor.GetPeer(current.Leader).StreamCount <= 2*ownCount {
 			return (*Runner)(t).getNodeName(current.Leader)
 		}

@@ -35,7 +35,6 @@ func (s *Runner) handleBatch(committed replica.Batch) {
 	if err != nil {
 		return
 	}
-	s.raftCalls.post(func() { s.replica.ReportApplied(applied.Progress) })
 	if applied.Size > 0 {
 		s.restrictions.addRecords(applied.Verified.GetRecords())
 		s.heads.onBatch(applied.Verified)
@@ -43,6 +42,7 @@ func (s *Runner) handleBatch(committed replica.Batch) {
 		s.recordLoad(applied.Verified.GetRecords())
 	}
 	s.syncs.markDirty()
+	s.raftCalls.postAndRun(func() { s.replica.ReportApplied(applied.Progress) })
 }
 
 func (s *Runner) recordLoad(records []verifier.Record) {
@@ -56,7 +56,6 @@ func (s *Runner) recordLoad(records []verifier.Record) {
 func (s *Runner) observeStages(times *commit.StageTimes) {
 	s.env.ObserveStages(times)
 	s.env.Monitor.RecordLatency(times[commit.StageRespond])
-	s.tasks.RecordLatency(times[commit.StageRespond] - times[commit.StageQueue])
 }
 
 // waitUntilWritable pauses while the store has neither disk nor buffer space, unless the shard

@@ -29,13 +29,19 @@ func checkHeads(heads []receivedHead) {
 	}
 	replica.CheckHeadMessages(messages)
 	for _, head := range heads {
-		head.postDelivery()
+		head.deliverSignature()
 	}
 }
 
-func (h receivedHead) postDelivery() {
+// deliverSignature leaves the effects to the heads task, because publishing a head may read the store.
+func (h receivedHead) deliverSignature() {
+	effects := h.message.Deliver()
+	if effects.Head == nil && len(effects.Messages) == 0 {
+		h.finish(nil)
+		return
+	}
 	h.runner.heads.calls.post(func() {
-		h.runner.performHeadEffects(h.message.Deliver())
+		h.runner.performHeadEffects(effects)
 		h.finish(nil)
 	})
 }
@@ -46,9 +52,9 @@ func (s *Runner) receiveHeadSignature(from replica.NodeID, data []byte, finish f
 	switch head := (receivedHead{s, message, finish}); {
 	case err != nil:
 		finish(err)
-	case s.tasks.UsesRounds():
+	case s.tasks.UsesSteps():
 		s.env.Checks.heads.Add(head)
 	default:
-		head.postDelivery()
+		head.deliverSignature()
 	}
 }

@@ -113,7 +113,9 @@ func (s *Runner) resendHeadSignatures() {
 }
 
 func (s *Runner) performHeadEffects(effects replica.HeadEffects) {
-	s.sendMessages(FrameHead, effects.Messages)
+	if s.sendMessages(FrameHead, effects.Messages); len(effects.Messages) > 0 {
+		s.tasks.RequestFlush()
+	}
 	if effects.Head == nil {
 		return
 	}

@@ -20,14 +20,23 @@ type mailbox struct {
 
 // post queues call, or returns false if the mailbox is closed.
 func (m *mailbox) post(call func()) bool {
+	defer m.task.Schedule()
+	return m.addCall(call)
+}
+
+// postAndRun is post with schedule.Task.RunOrSchedule.
+func (m *mailbox) postAndRun(call func()) bool {
+	defer m.task.RunOrSchedule()
+	return m.addCall(call)
+}
+
+func (m *mailbox) addCall(call func()) bool {
 	m.mutex.Lock()
-	isOpen := !m.isClosed
-	if isOpen {
+	defer m.mutex.Unlock()
+	if !m.isClosed {
 		m.calls = append(m.calls, call)
 	}
-	m.mutex.Unlock()
-	m.task.Schedule()
-	return isOpen
+	return !m.isClosed
 }
 
 // runCalls runs the queued functions in order.

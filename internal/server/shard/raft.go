@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -14,8 +16,13 @@ const (
 	FrameNodeBase
 )
 
-// maxInboundBytes bounds the peers' messages that a shard has not processed.
-const maxInboundBytes = 128 << 20
+const (
+	// maxInboundBytes bounds the peers' messages that a shard has not processed.
+	maxInboundBytes = 128 << 20
+	// maxInlineBytes is the largest message or write whose Raft step runs on the goroutine of the peer's
+	// connection or of the log. The steps of larger ones would keep that goroutine from its I/O.
+	maxInlineBytes = 192 << 10
+)
 
 // Receive queues a peer's FrameRaft or FrameHead message, and retains data. It returns false if it
 // had to drop the message.
@@ -37,9 +44,18 @@ func (s *Runner) Receive(from replica.NodeID, frameType transport.FrameType, dat
 	if frameType == FrameHead {
 		s.receiveHeadSignature(from, data, finish)
 	} else {
-		s.raftCalls.post(func() { finish(s.replica.Receive(from, data)) })
+		s.postRaftInput(len(data), func() { finish(s.replica.Receive(from, data)) })
 	}
 	return true
+}
+
+// postRaftInput passes on the completion of an I/O operation of byteCount bytes.
+func (s *Runner) postRaftInput(byteCount int, call func()) {
+	if byteCount <= maxInlineBytes {
+		s.raftCalls.postAndRun(call)
+	} else {
+		s.raftCalls.post(call)
+	}
 }
 
 // HandlePeerChange makes the replica react to a change in the Monitor.
@@ -82,16 +98,18 @@ func (s *Runner) stopTasks() {
 
 func (s *Runner) performEffects(effects replica.Effects) {
 	s.sendMessages(FrameRaft, effects.Messages)
-	s.appendWrites(effects.Writes)
+	if s.appendWrites(effects.Writes); needsFlush(&effects) {
+		defer s.tasks.RequestFlush()
+	}
 	s.log.Release(effects.ReleasedWrite)
 	if effects.StatusChanged {
 		s.publishStatus()
 	}
 	for _, proposal := range effects.Prepare {
-		if proposal.IsSmall() && s.tasks.UsesRounds() {
+		if proposal.IsSmall() && s.tasks.UsesSteps() {
 			s.env.Checks.proposals.Add(proposal)
 		} else {
-			go proposal.Prepare()
+			s.env.Scheduler.StartWorker(proposal.Prepare)
 		}
 	}
 	for _, batch := range effects.Batches {
@@ -112,6 +130,11 @@ func (s *Runner) performEffects(effects replica.Effects) {
 	}
 }
 
+// needsFlush lets the answer to a new commit index share the packet of the head signature that follows it.
+func needsFlush(effects *replica.Effects) bool {
+	return len(effects.Writes) > 0 || slices.ContainsFunc(effects.Messages, func(message replica.Message) bool { return !message.CanWait || len(effects.Batches) == 0 })
+}
+
 func (s *Runner) answerFailures(failures []replica.Failure) {
 	if len(failures) > 0 {
 		s.queue.Complete(nil, failures)
@@ -121,30 +144,27 @@ func (s *Runner) answerFailures(failures []replica.Failure) {
 	}
 }
 
+// sendMessages queues messages for the next flush.
 func (s *Runner) sendMessages(frameType transport.FrameType, messages []replica.Message) {
-	isDeferred := len(messages) > 0 && s.tasks.UsesRounds()
 	for _, message := range messages {
-		s.env.Network.Send(message.To, peer.Message{Type: frameType, Group: s.group, Parts: message.Parts, IsDeferred: isDeferred})
-	}
-	if isDeferred {
-		s.tasks.RequestFlush()
+		s.env.Network.Send(message.To, peer.Message{Type: frameType, Group: s.group, Parts: message.Parts, IsDeferred: true})
 	}
 }
 
+// appendWrites queues writes for the next flush.
 func (s *Runner) appendWrites(writes []replica.Write) {
 	if len(writes) == 0 {
 		return
 	}
-	records := make([][][]byte, len(writes))
+	records, byteCount := make([][][]byte, len(writes)), 0
 	for i, write := range writes {
 		records[i] = write.Parts
+		for _, part := range write.Parts {
+			byteCount += len(part)
+		}
 	}
 	last := writes[len(writes)-1].Sequence
-	isDeferred := s.tasks.UsesRounds()
-	s.log.Append(records, last, isDeferred, func() {
-		s.raftCalls.post(func() { s.replica.ReportDurable(last) })
+	s.log.Append(records, last, func() {
+		s.postRaftInput(byteCount, func() { s.replica.ReportDurable(last) })
 	})
-	if isDeferred {
-		s.tasks.RequestFlush()
-	}
 }

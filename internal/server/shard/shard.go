@@ -201,9 +201,9 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.tasks = env.Scheduler.NewGroup()
-	s.commitTask, s.raftCalls.task = s.tasks.NewAdmissionTask(func() { s.queue.SubmitNextBatch() }), s.tasks.NewTask(s.stepRaft)
+	s.commitTask, s.raftCalls.task = s.tasks.NewTask(func() { s.queue.SubmitNextBatch() }), s.tasks.NewTask(s.stepRaft)
 	s.applyCalls.task, s.heads.calls.task = s.tasks.NewTask(s.applyCalls.runCalls), s.tasks.NewTask(s.heads.calls.runCalls)
-	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.observeStages, s.commitTask.Schedule)
+	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.observeStages, s.requestSubmission)
 	s.permissions.Store(&sync.Map{})
 	point, isSalvaged, err := s.openStore()
 	if err != nil {
