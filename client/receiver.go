@@ -75,6 +75,7 @@ func (w *Writer) queueResponse(connection *appendConnection, payload []byte) err
 
 // verifyResponses handles the queued responses, and then runs the callbacks.
 func (w *Writer) verifyResponses(connection *appendConnection) {
+	growStack()
 	w.mutex.Lock()
 	for len(connection.responses) > 0 && connection.responseError == nil && w.connection == connection {
 		w.startDelivery()

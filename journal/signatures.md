@@ -1,5 +1,7 @@
 # Signature verification
 
+[decisions/curve-arithmetic.md](decisions/curve-arithmetic.md) has later changes to the AVX2 kernels and the tables.
+
 ## Problem
 
 Three replicas and up to 200 views check each event's Ed25519 signature, which is the system's largest

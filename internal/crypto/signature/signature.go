@@ -23,7 +23,7 @@ var batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier
 // isAccelerated selects package simd wherever the processor supports it. Verdicts are the same.
 var isAccelerated = simd.IsSupported()
 
-// UsesAVX512 reports whether VerifyBatch uses AVX-512 IFMA, which is two to three times faster than AVX2.
+// UsesAVX512 reports whether VerifyBatch uses AVX-512 IFMA, which is about twice as fast as AVX2.
 func UsesAVX512() bool { return simd.UsesAVX512() }
 
 // Item is one signature to verify: a PublicKey, a Message and a Signature.
