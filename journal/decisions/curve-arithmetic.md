@@ -75,6 +75,8 @@ collector's target. With IFMA, a process whose calls have one or two signatures 
 | Their stack growth | 0.25, 0.27 | 0.07, 0.10 | 0.09, 0.09 |
 | Ack p50, ms | 74, 34 | 27, 24 | 48, 19 |
 
+A third pair of runs gave 1.59 and 1.48 cores for the views, 6.87 and 6.74 for the nodes, 5.16 and 4.86 for the writers, and an ack p50 of 53 and 32 ms.
+
 The totals fell far less than verification did, and the nodes' not at all. The likely cause is that a faster pipeline makes smaller
 batches, which turns saved CPU into lower latency. Batch sizes were not recorded.
 
