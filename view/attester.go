@@ -184,7 +184,7 @@ func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
 	if err != nil {
 		return err
 	}
-	if len(a.builder.listUnstagedPages(pending, payloadPart)) == 0 {
+	if len(a.builder.listUnstagedPages(pending, payloadPart)) == 0 && !upload.isAwaited() {
 		// A view that finds the state part then finds this one too. A failure is retried below.
 		_ = upload.publishPart(a.ctx, grant, payloadPart)
 	}

@@ -66,7 +66,7 @@ type preemptibleSink struct {
 
 func (s preemptibleSink) stageChunk(ctx context.Context, part snapshotPart, reference snapshot.ChunkReference, chunk *snapshot.Chunk) error {
 	a, target := s.upload.attester, s.upload.uploads[part]
-	if awaited := target.GetAwaitedCheckpoint(); part == statePart && awaited > s.upload.pending.manifest.Checkpoint && !a.wasPreempted && a.skipToCheckpoint(awaited) {
+	if awaited := target.GetAwaitedCheckpoint(); awaited > s.upload.pending.manifest.Checkpoint && !a.wasPreempted && a.skipToCheckpoint(awaited) {
 		return errPreempted
 	}
 	return s.pacedUpload.stageChunk(ctx, target, reference, chunk)

@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
+	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -107,8 +108,12 @@ func (s *payloadSplitter) splitRows(definition *Definition, rows []snapshot.Row,
 	if definition.LocatePayload == nil {
 		return
 	}
+	const prefetchDistance, cacheLineSize = 8, 64
 	size := 0
 	for index := range rows {
+		// The rows are sorted by key hash, so their states are in random order in memory.
+		next := rows[min(index+prefetchDistance, len(rows)-1)].State
+		prefetch.RequestBytes(next[:min(len(next), cacheLineSize)])
 		field := definition.findPayloadField(rows[index].State)
 		s.fields, size = append(s.fields, field), size+len(field.prefix)+1+payloadHashSize+len(field.suffix)
 	}
@@ -119,6 +124,7 @@ func (s *payloadSplitter) splitRows(definition *Definition, rows []snapshot.Row,
 	placeholder := StoredPayload{hash: make([]byte, payloadHashSize)}
 	const rowsPerYield = 256
 	for index := range rows {
+		prefetch.RequestBytes(rows[min(index+2, len(rows)-1)].State)
 		row, field := &rows[index], &s.fields[index]
 		switch start := len(s.states); {
 		case field.IsMissing():

@@ -72,11 +72,14 @@ func (w *pageWorker) computePage(ctx context.Context, pending *pendingSnapshot, 
 		}
 		return w.stageRows(ctx, payloadPart, w.reader.payloadRows)
 	}
-	if err = w.stageRows(ctx, statePart, rows); err == nil && (len(w.reader.payloadRows) == 0 || w.reader.missingCount == 0 && !uploader.isAwaited()) {
-		// The state part does not depend on it, and the pass of the payload part repeats it after a failure.
-		_ = w.stageRows(ctx, payloadPart, w.reader.payloadRows)
+	if err := w.stageRows(ctx, statePart, rows); err != nil || len(w.reader.payloadRows) != 0 && (w.reader.missingCount != 0 || uploader.isAwaited()) {
+		return err
 	}
-	return err
+	// The state part does not depend on the payloads, and their own pass repeats a failed page.
+	if err := w.stageRows(ctx, payloadPart, w.reader.payloadRows); errors.Is(err, errPreempted) {
+		return err
+	}
+	return nil
 }
 
 func (w *pageWorker) stageRows(ctx context.Context, part snapshotPart, rows []snapshot.Row) error {

@@ -42,10 +42,11 @@ func (s *shardStore) addDemand(baseHash entry.Hash, checkpoint uint64) (chunkCou
 	return chunkCount, nil
 }
 
-// findAwaitedCheckpoint returns the lowest active demand for the view version of header, or 0. It requires both mutexes.
+// findAwaitedCheckpoint returns the lowest active demand for the view version of header, which may be a payload part, or 0. It requires both mutexes.
 func (s *shardStore) findAwaitedCheckpoint(header *snapshot.Manifest) (checkpoint uint64) {
 	for _, other := range s.manifests {
-		if other.ViewName == header.ViewName && other.ViewVersion == header.ViewVersion && other.demand.isActive() &&
+		if (other.ViewName == header.ViewName || snapshot.GetPayloadPartName(other.ViewName) == header.ViewName) &&
+			other.ViewVersion == header.ViewVersion && other.demand.isActive() &&
 			(checkpoint == 0 || other.demand.checkpoint < checkpoint) {
 			checkpoint = other.demand.checkpoint
 		}
