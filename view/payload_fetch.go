@@ -6,16 +6,21 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // maxConcurrentPayloadFetches bounds the requests of one call of fetchPayloads.
 const maxConcurrentPayloadFetches = 16
+
+const storedPayloadPollInterval = 100 * time.Millisecond
 
 // payloadFetch gets one missing payload from the log.
 type payloadFetch struct {
@@ -34,19 +39,42 @@ func (t *table) fetchPayloads(ctx context.Context, fetches []*payloadFetch) erro
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPayloadFetches)
 	for _, fetch := range fetches {
-		group.Go(func() error {
-			return t.source.ReadHistory(ctx, fetch.keyHash, fetch.field.position, fetch.field.position, func(history viewsource.History) error {
-				// The payloadLoader may have stored it since the last attempt.
-				row, _, _ := t.store.ReadRow(fetch.keyHash)
-				if stored := t.definition.findPayloadField(row.State).Data; stored != nil && fetch.field.isCompletedBy(stored) {
-					fetch.data = stored
-					return nil
-				}
-				return fetch.searchHistory(ctx, t, history)
-			})
-		})
+		group.Go(func() error { return fetch.runFetch(ctx, t) })
 	}
 	return group.Wait()
+}
+
+// runFetch asks the replicas, and watches the row: the payloadLoader may be first while they wait for the object store.
+func (f *payloadFetch) runFetch(ctx context.Context, t *table) error {
+	if f.data = f.findStoredPayload(t); f.data != nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var stored []byte
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		defer cancel()
+		for stored == nil && wait.Sleep(ctx, storedPayloadPollInterval) {
+			stored = f.findStoredPayload(t)
+		}
+	})
+	err := t.source.ReadHistory(ctx, f.keyHash, f.field.position, f.field.position, func(history viewsource.History) error {
+		return f.searchHistory(ctx, t, history)
+	})
+	cancel()
+	if watcher.Wait(); stored != nil {
+		f.data, f.erasedBy, err = stored, 0, nil
+	}
+	return err
+}
+
+// findStoredPayload returns the payload if the table has it by now, and otherwise nil.
+func (f *payloadFetch) findStoredPayload(t *table) []byte {
+	row, _, _ := t.store.ReadRow(f.keyHash)
+	if stored := t.definition.findPayloadField(row.State).Data; stored != nil && f.field.isCompletedBy(stored) {
+		return stored
+	}
+	return nil
 }
 
 func (f *payloadFetch) searchHistory(ctx context.Context, t *table, history viewsource.History) error {

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -86,9 +85,7 @@ func (s *payloadSource) ReadHistory(ctx context.Context, keyHash entry.KeyHash, 
 		(*call)()
 	}
 	for s.isHistoryDown.Load() {
-		if consume(func(yield func(*client.Record, error) bool) {
-			yield(nil, entry.Errorf(entry.CodeUnavailable, "the object store is down"))
-		}) == nil || !wait.Sleep(ctx, time.Second) {
+		if !wait.Sleep(ctx, time.Second) {
 			return ctx.Err()
 		}
 	}

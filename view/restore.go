@@ -17,6 +17,9 @@ import (
 // maxConcurrentChunks is the number of chunks that a restore fetches, checks and loads at a time.
 const maxConcurrentChunks = 24
 
+// maxPageRowCount is the number of rows that a page's range of the log can create.
+const maxPageRowCount = eventsPerPage + entry.MaxEvents
+
 // noSnapshotError reports that a view waits for attesters.
 type noSnapshotError struct {
 	definition *Definition
@@ -42,24 +45,33 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) 
 	if err != nil {
 		return nil, viewsource.StreamOptions{}, err
 	}
-	s.requestRecentSnapshot(ctx, start, head, 0)
+	preload := &chunkPreload{}
+	discardRows := func() {
+		preload.loaded = nil
+		s.resetState()
+	}
+	s.requestRecentSnapshot(ctx, start, head, 0, preload)
 	for failed := []*snapshotOffer(nil); ; {
 		offer, err := s.chooseOffer(ctx, failed)
 		if err != nil {
 			return nil, viewsource.StreamOptions{}, err
-		} else if offer == nil {
+		}
+		if !preload.isPartOf(ctx, s.source, offer) {
+			discardRows()
+		}
+		if offer == nil {
 			break
 		}
-		manifest, err := s.restoreSnapshot(ctx, offer, &start.stream)
+		manifest, err := s.restoreSnapshot(ctx, offer, &start.stream, preload.loaded)
 		if err == nil {
-			s.logger.Info("snapshot restored", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount())
+			s.logger.Info("snapshot restored", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount(), "preloaded_chunk_count", len(preload.loaded))
 			return offer, getStreamOptions(manifest), s.cache.retainChunks(manifest)
 		}
 		if ctx.Err() != nil || errors.Is(err, errSnapshotRefused) {
 			return nil, viewsource.StreamOptions{}, err
 		}
 		s.reportRefusal(offer, err)
-		s.resetState()
+		discardRows()
 		failed = append(failed, offer)
 	}
 	// Without a snapshot, nothing says which tombstones the cached chunks have missed.
@@ -116,7 +128,8 @@ func getStreamOptions(manifest *snapshot.Manifest) viewsource.StreamOptions {
 	return viewsource.StreamOptions{Checkpoint: manifest.Checkpoint, StateHash: manifest.VerifierStateHash}
 }
 
-func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer, stream *earlyStream) (*snapshot.Manifest, error) {
+// restoreSnapshot loads the snapshot of offer, of which the table has stored the chunks preloaded.
+func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer, stream *earlyStream, preloaded map[snapshot.ChunkReference]bool) (*snapshot.Manifest, error) {
 	manifest, err := s.source.GetManifest(ctx, offer.ManifestHash)
 	if err != nil {
 		return nil, fmt.Errorf("fetch manifest: %w", err)
@@ -133,7 +146,13 @@ func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer, s
 		return nil, s.refuseSnapshot(offer, err)
 	}
 	stream.openAhead(ctx, getStreamOptions(manifest), manifest.GetRowCount())
-	if err := s.loadChunks(ctx, offer, manifest); err != nil {
+	if err := s.table.indexStoredRows(); err != nil {
+		return nil, err
+	}
+	s.updateProgress(func(progress *Progress) { progress.LoadedChunkCount = len(preloaded) })
+	remaining := manifest.GetHeader()
+	remaining.Chunks = slices.DeleteFunc(slices.Clone(manifest.Chunks), func(reference snapshot.ChunkReference) bool { return preloaded[reference] })
+	if err := s.loadChunks(ctx, offer, remaining); err != nil {
 		return nil, err
 	}
 	var expiredThrough int64
@@ -153,7 +172,7 @@ func checkPageSizes(manifest *snapshot.Manifest) error {
 	rowCounts := map[uint32]uint64{}
 	for _, reference := range manifest.Chunks {
 		rowCounts[reference.Page] += uint64(reference.RowCount)
-		if rowCounts[reference.Page] > eventsPerPage+entry.MaxEvents || uint64(reference.Page) > manifest.EventCount/eventsPerPage {
+		if rowCounts[reference.Page] > maxPageRowCount || uint64(reference.Page) > manifest.EventCount/eventsPerPage {
 			return fmt.Errorf("%d events cannot put %d rows into page %d", manifest.EventCount, rowCounts[reference.Page], reference.Page)
 		}
 	}

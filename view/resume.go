@@ -170,7 +170,7 @@ func (s *shardView) checkSavedState(ctx context.Context, start *startState, head
 	if head <= breakEvenPosition && !isAttester {
 		return nil
 	}
-	s.requestRecentSnapshot(ctx, start, head, breakEvenPosition)
+	s.requestRecentSnapshot(ctx, start, head, breakEvenPosition, nil)
 	offer, err := s.chooseOffer(ctx, nil)
 	switch {
 	case err != nil:

@@ -25,8 +25,8 @@ const (
 )
 
 // requestRecentSnapshot waits for a new snapshot if the latest one is far behind head, and so is
-// minPosition, from which the view could start instead. A failure leaves the older ones.
-func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState, head, minPosition uint64) {
+// minPosition, from which the view could start instead. A failure leaves the older ones. preload may be nil.
+func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState, head, minPosition uint64, preload *chunkPreload) {
 	minLength := s.view.options.MaxReplayLength / requestLengthDivisor
 	if start.hasRequestedSnapshot || head <= minPosition+minLength {
 		return
@@ -55,7 +55,9 @@ func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState
 			progress.Reason = fmt.Sprintf("waiting for the snapshot at position %d", checkpoint.Position)
 		})
 		start.stream.openAhead(ctx, viewsource.StreamOptions{Checkpoint: checkpoint.Position, StateHash: checkpoint.Entry.Checkpoint.StateHash}, manifest.GetRowCount())
-		err = s.waitForAttestations(ctx, offer, checkpoint.Position, stallTimeout)
+		stopPreload := preload.startPreload(ctx, s, offer, len(manifest.Chunks), checkpoint.Position)
+		err = s.waitForAttestations(ctx, offer, checkpoint.Position, stallTimeout, preload)
+		stopPreload()
 	}
 	if err != nil {
 		s.logger.Warn("no recent snapshot; the view starts from an older state", "error", err)
@@ -104,15 +106,15 @@ func (s *shardView) obtainCheckpoint(ctx context.Context, position, head uint64,
 }
 
 // waitForAttestations returns nil once the catalog has a usable successor of base at or after checkpoint.
-func (s *shardView) waitForAttestations(ctx context.Context, base *snapshotOffer, checkpoint uint64, stallTimeout time.Duration) error {
+func (s *shardView) waitForAttestations(ctx context.Context, base *snapshotOffer, checkpoint uint64, stallTimeout time.Duration, preload *chunkPreload) error {
 	var lastChunkCount uint64
 	for advancedAt := time.Now(); ; wait.Sleep(ctx, snapshotPollInterval) {
-		chunkCount, err := s.source.AwaitSnapshot(ctx, base.ManifestHash, checkpoint)
+		progress, err := s.source.AwaitSnapshot(ctx, base.ManifestHash, checkpoint)
 		if err != nil {
 			return err
 		}
-		if chunkCount != lastChunkCount {
-			lastChunkCount, advancedAt = chunkCount, time.Now()
+		if preload.addChunks(progress.StoredChunks); progress.ChunkCount != lastChunkCount {
+			lastChunkCount, advancedAt = progress.ChunkCount, time.Now()
 		}
 		isStalled := time.Since(advancedAt) > stallTimeout
 		head, err := s.source.GetHeadPosition(ctx)

@@ -30,9 +30,9 @@ func (s *demandSource) EnsureCheckpoint(context.Context, uint64) (uint64, error)
 	return s.Log.AppendCheckpoint(), nil
 }
 
-func (s *demandSource) AwaitSnapshot(_ context.Context, _ entry.Hash, minCheckpoint uint64) (uint64, error) {
+func (s *demandSource) AwaitSnapshot(_ context.Context, _ entry.Hash, minCheckpoint uint64) (viewsource.UploadProgress, error) {
 	s.awaitedCheckpoint.Store(minCheckpoint)
-	return s.chunkCount.Load(), nil
+	return viewsource.UploadProgress{ChunkCount: s.chunkCount.Load()}, nil
 }
 
 func (s *demandSource) OpenUpload(context.Context, *snapshot.Manifest) (viewsource.Upload, error) {

@@ -164,12 +164,24 @@ func (t *table) applyEvents(record *client.Record) {
 // loadRows adds rows, whose stubs the caller has checked, to a table that has applied no record. pages
 // has each row's page. Calls may be concurrent with each other. Call commitLoad after the last.
 func (t *table) loadRows(rows []snapshot.Row, pages []uint32) error {
+	err := t.storeLoadedRows(rows, pages)
+	if err == nil {
+		t.indexLoadedRows(rows)
+	}
+	return err
+}
+
+func (t *table) storeLoadedRows(rows []snapshot.Row, pages []uint32) error {
 	for start := 0; start < len(rows); start += rowstore.MaxPrefetchCount {
 		end := min(start+rowstore.MaxPrefetchCount, len(rows))
 		if err := t.store.LoadRows(rows[start:end], pages[start:end]); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (t *table) indexLoadedRows(rows []snapshot.Row) {
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
 	var absent snapshot.Row
@@ -180,7 +192,6 @@ func (t *table) loadRows(rows []snapshot.Row, pages []uint32) error {
 			t.notifyIndex(&absent, row)
 		}
 	}
-	return nil
 }
 
 // commitLoad moves the table to the position that the loaded rows reflect.

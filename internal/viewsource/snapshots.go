@@ -85,15 +85,23 @@ func (c *Cluster) EnsureCheckpoint(ctx context.Context, afterPosition uint64) (u
 }
 
 // AwaitSnapshot implements Source.
-func (c *Cluster) AwaitSnapshot(ctx context.Context, baseManifestHash entry.Hash, minCheckpoint uint64) (uint64, error) {
-	return client.CallReplicas(ctx, c.Client, c.Shard, func(ctx context.Context, endpoint client.Endpoint) (uint64, error) {
+func (c *Cluster) AwaitSnapshot(ctx context.Context, baseManifestHash entry.Hash, minCheckpoint uint64) (UploadProgress, error) {
+	return client.CallReplicas(ctx, c.Client, c.Shard, func(ctx context.Context, endpoint client.Endpoint) (progress UploadProgress, _ error) {
 		response, err := newSnapshotService(endpoint).AwaitSnapshot(ctx, connect.NewRequest(&api.AwaitSnapshotRequest{
 			Shard: string(c.Shard), BaseManifestHash: baseManifestHash[:], MinCheckpoint: minCheckpoint,
 		}))
 		if err != nil {
-			return 0, err
+			return progress, err
 		}
-		return response.Msg.GetChunkCount(), nil
+		progress.ChunkCount = response.Msg.GetChunkCount()
+		for _, chunk := range response.Msg.GetStoredChunks() {
+			hash, err := transport.DecodeHash("stored_chunks.hash", chunk.GetHash())
+			if err != nil {
+				return progress, err
+			}
+			progress.StoredChunks = append(progress.StoredChunks, snapshot.ChunkReference{Page: chunk.GetPage(), RowCount: chunk.GetRowCount(), Hash: hash})
+		}
+		return progress, nil
 	})
 }
 

@@ -53,8 +53,8 @@ type Source interface {
 	// EnsureCheckpoint returns the position of a checkpoint after afterPosition, and has one appended if there is none.
 	EnsureCheckpoint(ctx context.Context, afterPosition uint64) (uint64, error)
 	// AwaitSnapshot tells the attesters, for the next moments, that the caller waits for a successor of a
-	// manifest at or after minCheckpoint. chunkCount changes while they upload.
-	AwaitSnapshot(ctx context.Context, baseManifestHash entry.Hash, minCheckpoint uint64) (chunkCount uint64, err error)
+	// manifest at or after minCheckpoint.
+	AwaitSnapshot(ctx context.Context, baseManifestHash entry.Hash, minCheckpoint uint64) (UploadProgress, error)
 	// OpenDownload prepares to fetch the chunks of a manifest.
 	OpenDownload(manifestHash entry.Hash) Download
 	// GetPublicKey returns the key with which the view reads and attests.
@@ -67,6 +67,14 @@ type Source interface {
 	OpenUpload(ctx context.Context, header *snapshot.Manifest) (Upload, error)
 	// PublishSnapshot uploads what the replicas lack of a snapshot, and attests it under grant once a majority stores it.
 	PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks ChunkEncoder) error
+}
+
+// UploadProgress is one replica's unverified account of the uploads that a view waits for.
+type UploadProgress struct {
+	// ChunkCount changes while the attesters upload.
+	ChunkCount uint64
+	// StoredChunks are the latest chunks of the awaited checkpoint.
+	StoredChunks []snapshot.ChunkReference
 }
 
 // StreamOptions selects where a Stream starts.

@@ -187,6 +187,8 @@ func TestHangingS3StoreDelaysOnlyReadsOfOldRecords(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{
 		ViewCount: 2, ObjectStore: startS3Proxy(t, &isHanging), ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
+	largePayload := harness.GenerateRandomText(500)
+	cluster.MustRun(`{"key":"large","type":"scanned","payload":"`+largePayload+`"}`, "append", shard)
 	keptPosition := appendSegment(t, cluster)
 	cluster.MustRun("", "checkpoint", shard, "--wait-attested")
 	waitUntilEvicted(t, cluster.Nodes...)
@@ -204,6 +206,7 @@ func TestHangingS3StoreDelaysOnlyReadsOfOldRecords(t *testing.T) {
 	testutil.RequireNoError(t, cluster.Views[0].Wipe())
 	cluster.MustStart(cluster.Views[0])
 	requireOutput(t, cluster.MustRun("", "get", shard, "kept", "--view", cluster.Views[0].Address, "--min-position", keptPosition), "scanned")
+	requireOutput(t, cluster.MustRun("", "get", shard, "large", "--view", cluster.Views[0].Address, "--timeout", "1m"), largePayload)
 	target := entry.Target{KeyHash: entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), shard)), []byte("erased"))}
 	if result := cluster.Client.AppendEntries(harness.NewContext(t), shard, entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}})[0]; result.Err != nil {
 		t.Fatal(result.Err)

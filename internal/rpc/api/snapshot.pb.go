@@ -225,7 +225,9 @@ func (x *AwaitSnapshotRequest) GetMinCheckpoint() uint64 {
 type AwaitSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunks that the replica has received for successors of the base. It changes while an upload advances.
-	ChunkCount    uint64 `protobuf:"varint,1,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	ChunkCount uint64 `protobuf:"varint,1,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	// The latest chunks that uploads of min_checkpoint have stored. GetChunk serves them, but no attestation covers them yet.
+	StoredChunks  []*StoredChunk `protobuf:"bytes,2,rep,name=stored_chunks,json=storedChunks,proto3" json:"stored_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,74 @@ func (x *AwaitSnapshotResponse) GetChunkCount() uint64 {
 	return 0
 }
 
+func (x *AwaitSnapshotResponse) GetStoredChunks() []*StoredChunk {
+	if x != nil {
+		return x.StoredChunks
+	}
+	return nil
+}
+
+// StoredChunk has the fields of a manifest's entry.
+type StoredChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          uint32                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	RowCount      uint32                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredChunk) Reset() {
+	*x = StoredChunk{}
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredChunk) ProtoMessage() {}
+
+func (x *StoredChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredChunk.ProtoReflect.Descriptor instead.
+func (*StoredChunk) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredChunk) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *StoredChunk) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *StoredChunk) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 type PutManifestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -277,7 +347,7 @@ type PutManifestRequest struct {
 
 func (x *PutManifestRequest) Reset() {
 	*x = PutManifestRequest{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +359,7 @@ func (x *PutManifestRequest) String() string {
 func (*PutManifestRequest) ProtoMessage() {}
 
 func (x *PutManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +372,7 @@ func (x *PutManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutManifestRequest.ProtoReflect.Descriptor instead.
 func (*PutManifestRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutManifestRequest) GetShard() string {
@@ -328,7 +398,7 @@ type PutManifestResponse struct {
 
 func (x *PutManifestResponse) Reset() {
 	*x = PutManifestResponse{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +410,7 @@ func (x *PutManifestResponse) String() string {
 func (*PutManifestResponse) ProtoMessage() {}
 
 func (x *PutManifestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +423,7 @@ func (x *PutManifestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutManifestResponse.ProtoReflect.Descriptor instead.
 func (*PutManifestResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutManifestResponse) GetMissingChunkHashes() [][]byte {
@@ -380,7 +450,7 @@ type PutChunkRequest struct {
 
 func (x *PutChunkRequest) Reset() {
 	*x = PutChunkRequest{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +462,7 @@ func (x *PutChunkRequest) String() string {
 func (*PutChunkRequest) ProtoMessage() {}
 
 func (x *PutChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +475,7 @@ func (x *PutChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunkRequest.ProtoReflect.Descriptor instead.
 func (*PutChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutChunkRequest) GetShard() string {
@@ -451,7 +521,7 @@ type PutChunkResponse struct {
 
 func (x *PutChunkResponse) Reset() {
 	*x = PutChunkResponse{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +533,7 @@ func (x *PutChunkResponse) String() string {
 func (*PutChunkResponse) ProtoMessage() {}
 
 func (x *PutChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +546,7 @@ func (x *PutChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunkResponse.ProtoReflect.Descriptor instead.
 func (*PutChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 type GetManifestRequest struct {
@@ -489,7 +559,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +571,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +584,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetManifestRequest) GetShard() string {
@@ -540,7 +610,7 @@ type GetManifestResponse struct {
 
 func (x *GetManifestResponse) Reset() {
 	*x = GetManifestResponse{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +622,7 @@ func (x *GetManifestResponse) String() string {
 func (*GetManifestResponse) ProtoMessage() {}
 
 func (x *GetManifestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +635,7 @@ func (x *GetManifestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestResponse.ProtoReflect.Descriptor instead.
 func (*GetManifestResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetManifestResponse) GetManifest() []byte {
@@ -590,7 +660,7 @@ type GetChunkRequest struct {
 
 func (x *GetChunkRequest) Reset() {
 	*x = GetChunkRequest{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +672,7 @@ func (x *GetChunkRequest) String() string {
 func (*GetChunkRequest) ProtoMessage() {}
 
 func (x *GetChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +685,7 @@ func (x *GetChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetChunkRequest) GetShard() string {
@@ -664,7 +734,7 @@ type GetChunkResponse struct {
 
 func (x *GetChunkResponse) Reset() {
 	*x = GetChunkResponse{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +746,7 @@ func (x *GetChunkResponse) String() string {
 func (*GetChunkResponse) ProtoMessage() {}
 
 func (x *GetChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +759,7 @@ func (x *GetChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetChunkResponse) GetChunk() []byte {
@@ -718,7 +788,7 @@ type AssignChunkSourceRequest struct {
 
 func (x *AssignChunkSourceRequest) Reset() {
 	*x = AssignChunkSourceRequest{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[12]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +800,7 @@ func (x *AssignChunkSourceRequest) String() string {
 func (*AssignChunkSourceRequest) ProtoMessage() {}
 
 func (x *AssignChunkSourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[12]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +813,7 @@ func (x *AssignChunkSourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignChunkSourceRequest.ProtoReflect.Descriptor instead.
 func (*AssignChunkSourceRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignChunkSourceRequest) GetShard() string {
@@ -777,7 +847,7 @@ type AssignChunkSourceResponse struct {
 
 func (x *AssignChunkSourceResponse) Reset() {
 	*x = AssignChunkSourceResponse{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[13]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +859,7 @@ func (x *AssignChunkSourceResponse) String() string {
 func (*AssignChunkSourceResponse) ProtoMessage() {}
 
 func (x *AssignChunkSourceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[13]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +872,7 @@ func (x *AssignChunkSourceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignChunkSourceResponse.ProtoReflect.Descriptor instead.
 func (*AssignChunkSourceResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignChunkSourceResponse) GetStripes() []*ChunkStripe {
@@ -822,7 +892,7 @@ type ChunkStripe struct {
 
 func (x *ChunkStripe) Reset() {
 	*x = ChunkStripe{}
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[14]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +904,7 @@ func (x *ChunkStripe) String() string {
 func (*ChunkStripe) ProtoMessage() {}
 
 func (x *ChunkStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_snapshot_proto_msgTypes[14]
+	mi := &file_chainlog_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +917,7 @@ func (x *ChunkStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkStripe.ProtoReflect.Descriptor instead.
 func (*ChunkStripe) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChunkStripe) GetRelays() []*Relay {
@@ -877,10 +947,15 @@ const file_chainlog_v1_snapshot_proto_rawDesc = "" +
 	"\x14AwaitSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
 	"\x12base_manifest_hash\x18\x02 \x01(\fR\x10baseManifestHash\x12%\n" +
-	"\x0emin_checkpoint\x18\x03 \x01(\x04R\rminCheckpoint\"8\n" +
+	"\x0emin_checkpoint\x18\x03 \x01(\x04R\rminCheckpoint\"w\n" +
 	"\x15AwaitSnapshotResponse\x12\x1f\n" +
 	"\vchunk_count\x18\x01 \x01(\x04R\n" +
-	"chunkCount\"F\n" +
+	"chunkCount\x12=\n" +
+	"\rstored_chunks\x18\x02 \x03(\v2\x18.chainlog.v1.StoredChunkR\fstoredChunks\"R\n" +
+	"\vStoredChunk\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\rR\x04page\x12\x1b\n" +
+	"\trow_count\x18\x02 \x01(\rR\browCount\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"F\n" +
 	"\x12PutManifestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"G\n" +
@@ -941,49 +1016,51 @@ func file_chainlog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_snapshot_proto_rawDescData
 }
 
-var file_chainlog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_chainlog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_chainlog_v1_snapshot_proto_goTypes = []any{
 	(*StageChunkRequest)(nil),         // 0: chainlog.v1.StageChunkRequest
 	(*StageChunkResponse)(nil),        // 1: chainlog.v1.StageChunkResponse
 	(*AwaitSnapshotRequest)(nil),      // 2: chainlog.v1.AwaitSnapshotRequest
 	(*AwaitSnapshotResponse)(nil),     // 3: chainlog.v1.AwaitSnapshotResponse
-	(*PutManifestRequest)(nil),        // 4: chainlog.v1.PutManifestRequest
-	(*PutManifestResponse)(nil),       // 5: chainlog.v1.PutManifestResponse
-	(*PutChunkRequest)(nil),           // 6: chainlog.v1.PutChunkRequest
-	(*PutChunkResponse)(nil),          // 7: chainlog.v1.PutChunkResponse
-	(*GetManifestRequest)(nil),        // 8: chainlog.v1.GetManifestRequest
-	(*GetManifestResponse)(nil),       // 9: chainlog.v1.GetManifestResponse
-	(*GetChunkRequest)(nil),           // 10: chainlog.v1.GetChunkRequest
-	(*GetChunkResponse)(nil),          // 11: chainlog.v1.GetChunkResponse
-	(*AssignChunkSourceRequest)(nil),  // 12: chainlog.v1.AssignChunkSourceRequest
-	(*AssignChunkSourceResponse)(nil), // 13: chainlog.v1.AssignChunkSourceResponse
-	(*ChunkStripe)(nil),               // 14: chainlog.v1.ChunkStripe
-	(*RelayOffer)(nil),                // 15: chainlog.v1.RelayOffer
-	(*Relay)(nil),                     // 16: chainlog.v1.Relay
+	(*StoredChunk)(nil),               // 4: chainlog.v1.StoredChunk
+	(*PutManifestRequest)(nil),        // 5: chainlog.v1.PutManifestRequest
+	(*PutManifestResponse)(nil),       // 6: chainlog.v1.PutManifestResponse
+	(*PutChunkRequest)(nil),           // 7: chainlog.v1.PutChunkRequest
+	(*PutChunkResponse)(nil),          // 8: chainlog.v1.PutChunkResponse
+	(*GetManifestRequest)(nil),        // 9: chainlog.v1.GetManifestRequest
+	(*GetManifestResponse)(nil),       // 10: chainlog.v1.GetManifestResponse
+	(*GetChunkRequest)(nil),           // 11: chainlog.v1.GetChunkRequest
+	(*GetChunkResponse)(nil),          // 12: chainlog.v1.GetChunkResponse
+	(*AssignChunkSourceRequest)(nil),  // 13: chainlog.v1.AssignChunkSourceRequest
+	(*AssignChunkSourceResponse)(nil), // 14: chainlog.v1.AssignChunkSourceResponse
+	(*ChunkStripe)(nil),               // 15: chainlog.v1.ChunkStripe
+	(*RelayOffer)(nil),                // 16: chainlog.v1.RelayOffer
+	(*Relay)(nil),                     // 17: chainlog.v1.Relay
 }
 var file_chainlog_v1_snapshot_proto_depIdxs = []int32{
-	15, // 0: chainlog.v1.AssignChunkSourceRequest.relay_offer:type_name -> chainlog.v1.RelayOffer
-	14, // 1: chainlog.v1.AssignChunkSourceResponse.stripes:type_name -> chainlog.v1.ChunkStripe
-	16, // 2: chainlog.v1.ChunkStripe.relays:type_name -> chainlog.v1.Relay
-	0,  // 3: chainlog.v1.SnapshotService.StageChunk:input_type -> chainlog.v1.StageChunkRequest
-	4,  // 4: chainlog.v1.SnapshotService.PutManifest:input_type -> chainlog.v1.PutManifestRequest
-	6,  // 5: chainlog.v1.SnapshotService.PutChunk:input_type -> chainlog.v1.PutChunkRequest
-	8,  // 6: chainlog.v1.SnapshotService.GetManifest:input_type -> chainlog.v1.GetManifestRequest
-	10, // 7: chainlog.v1.SnapshotService.GetChunk:input_type -> chainlog.v1.GetChunkRequest
-	12, // 8: chainlog.v1.SnapshotService.AssignChunkSource:input_type -> chainlog.v1.AssignChunkSourceRequest
-	2,  // 9: chainlog.v1.SnapshotService.AwaitSnapshot:input_type -> chainlog.v1.AwaitSnapshotRequest
-	1,  // 10: chainlog.v1.SnapshotService.StageChunk:output_type -> chainlog.v1.StageChunkResponse
-	5,  // 11: chainlog.v1.SnapshotService.PutManifest:output_type -> chainlog.v1.PutManifestResponse
-	7,  // 12: chainlog.v1.SnapshotService.PutChunk:output_type -> chainlog.v1.PutChunkResponse
-	9,  // 13: chainlog.v1.SnapshotService.GetManifest:output_type -> chainlog.v1.GetManifestResponse
-	11, // 14: chainlog.v1.SnapshotService.GetChunk:output_type -> chainlog.v1.GetChunkResponse
-	13, // 15: chainlog.v1.SnapshotService.AssignChunkSource:output_type -> chainlog.v1.AssignChunkSourceResponse
-	3,  // 16: chainlog.v1.SnapshotService.AwaitSnapshot:output_type -> chainlog.v1.AwaitSnapshotResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	4,  // 0: chainlog.v1.AwaitSnapshotResponse.stored_chunks:type_name -> chainlog.v1.StoredChunk
+	16, // 1: chainlog.v1.AssignChunkSourceRequest.relay_offer:type_name -> chainlog.v1.RelayOffer
+	15, // 2: chainlog.v1.AssignChunkSourceResponse.stripes:type_name -> chainlog.v1.ChunkStripe
+	17, // 3: chainlog.v1.ChunkStripe.relays:type_name -> chainlog.v1.Relay
+	0,  // 4: chainlog.v1.SnapshotService.StageChunk:input_type -> chainlog.v1.StageChunkRequest
+	5,  // 5: chainlog.v1.SnapshotService.PutManifest:input_type -> chainlog.v1.PutManifestRequest
+	7,  // 6: chainlog.v1.SnapshotService.PutChunk:input_type -> chainlog.v1.PutChunkRequest
+	9,  // 7: chainlog.v1.SnapshotService.GetManifest:input_type -> chainlog.v1.GetManifestRequest
+	11, // 8: chainlog.v1.SnapshotService.GetChunk:input_type -> chainlog.v1.GetChunkRequest
+	13, // 9: chainlog.v1.SnapshotService.AssignChunkSource:input_type -> chainlog.v1.AssignChunkSourceRequest
+	2,  // 10: chainlog.v1.SnapshotService.AwaitSnapshot:input_type -> chainlog.v1.AwaitSnapshotRequest
+	1,  // 11: chainlog.v1.SnapshotService.StageChunk:output_type -> chainlog.v1.StageChunkResponse
+	6,  // 12: chainlog.v1.SnapshotService.PutManifest:output_type -> chainlog.v1.PutManifestResponse
+	8,  // 13: chainlog.v1.SnapshotService.PutChunk:output_type -> chainlog.v1.PutChunkResponse
+	10, // 14: chainlog.v1.SnapshotService.GetManifest:output_type -> chainlog.v1.GetManifestResponse
+	12, // 15: chainlog.v1.SnapshotService.GetChunk:output_type -> chainlog.v1.GetChunkResponse
+	14, // 16: chainlog.v1.SnapshotService.AssignChunkSource:output_type -> chainlog.v1.AssignChunkSourceResponse
+	3,  // 17: chainlog.v1.SnapshotService.AwaitSnapshot:output_type -> chainlog.v1.AwaitSnapshotResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_snapshot_proto_init() }
@@ -998,7 +1075,7 @@ func file_chainlog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_snapshot_proto_rawDesc), len(file_chainlog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

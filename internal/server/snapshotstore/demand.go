@@ -1,14 +1,19 @@
 package snapshotstore
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
 // demandLifetime is how long a starting view's call counts.
 const demandLifetime = 2 * time.Second
+
+// maxAnnouncedChunkCount covers what one upload stores between several calls of a view.
+const maxAnnouncedChunkCount = 64
 
 // demand is the lowest checkpoint of which starting views await a snapshot. A stored manifest of the
 // same view version holds it, so callers cannot make the store grow.
@@ -19,27 +24,39 @@ type demand struct {
 
 func (d demand) isActive() bool { return time.Since(d.renewedAt) < demandLifetime }
 
-// addDemand returns the number of chunks in the uploads and snapshots after the base.
-func (s *shardStore) addDemand(baseHash entry.Hash, checkpoint uint64) (chunkCount uint64, _ error) {
+// addDemand returns the progress of the uploads and snapshots after the base.
+func (s *shardStore) addDemand(baseHash entry.Hash, checkpoint uint64) (*api.AwaitSnapshotResponse, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	base := s.manifests[baseHash]
 	if base == nil {
-		return 0, entry.Errorf(entry.CodeNotFound, "this replica has no manifest %s; use another replica", baseHash)
+		return nil, entry.Errorf(entry.CodeNotFound, "this replica has no manifest %s; use another replica", baseHash)
 	} else if checkpoint <= base.Checkpoint {
-		return 0, entry.Errorf(entry.CodeInvalidArgument, "min_checkpoint is %d; expected a position after the base's checkpoint %d", checkpoint, base.Checkpoint)
+		return nil, entry.Errorf(entry.CodeInvalidArgument, "min_checkpoint is %d; expected a position after the base's checkpoint %d", checkpoint, base.Checkpoint)
 	}
 	s.stagingMutex.Lock()
 	defer s.stagingMutex.Unlock()
 	if !base.demand.isActive() || checkpoint <= base.demand.checkpoint {
 		base.demand = demand{checkpoint, time.Now()}
 	}
+	response := &api.AwaitSnapshotResponse{}
 	for _, other := range s.manifests {
 		if other.isSuccessorOf(base) {
-			chunkCount += uint64(len(other.chunkPages))
+			response.ChunkCount += uint64(len(other.chunkPages))
+			if other.Checkpoint == checkpoint {
+				response.StoredChunks = append(response.StoredChunks, other.latestChunks...)
+			}
 		}
 	}
-	return chunkCount, nil
+	return response, nil
+}
+
+// announceChunk lists a chunk that upload has stored in the next results of addDemand. It requires s.mutex for reading.
+func (s *shardStore) announceChunk(upload *storedManifest, chunk *snapshot.Chunk) {
+	s.stagingMutex.Lock()
+	defer s.stagingMutex.Unlock()
+	stored := &api.StoredChunk{Page: upload.chunkPages[chunk.Hash], RowCount: uint32(len(chunk.Rows)), Hash: bytes.Clone(chunk.Hash[:])}
+	upload.latestChunks = append(upload.latestChunks[max(0, len(upload.latestChunks)+1-maxAnnouncedChunkCount):], stored)
 }
 
 // findAwaitedCheckpoint returns the lowest active demand for the view version of header, which may be a payload part, or 0. It requires both mutexes.

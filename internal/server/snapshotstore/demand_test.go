@@ -25,12 +25,25 @@ func TestUploadsLearnTheLowestRecentDemandOfTheirVersion(t *testing.T) {
 		}
 		requireAwaited(uploadID, 0)
 		for _, checkpoint := range []uint64{20, 30} {
-			if chunkCount := testutil.Must(store.addDemand(baseHash, checkpoint)); chunkCount != 1 {
+			if chunkCount := testutil.Must(store.addDemand(baseHash, checkpoint)).ChunkCount; chunkCount != 1 {
 				t.Errorf("chunk count is %d, expected 1", chunkCount)
 			}
 		}
 		requireAwaited(uploadID, 20)
 		requireAwaited(otherID, 0)
+		payloadID := entry.Hash{5}
+		store.manifests[payloadID] = newStoredManifest(&snapshot.Manifest{Checkpoint: 15, ViewName: snapshot.GetPayloadPartName("")}, time.Now())
+		requireAwaited(payloadID, 20)
+		for _, id := range []entry.Hash{uploadID, otherID, payloadID} {
+			for range maxAnnouncedChunkCount + 1 {
+				store.announceChunk(store.manifests[id], &snapshot.Chunk{Hash: id})
+			}
+		}
+		for checkpoint, expected := range map[uint64]int{20: maxAnnouncedChunkCount, 30: 0} {
+			if count := len(testutil.Must(store.addDemand(baseHash, checkpoint)).StoredChunks); count != expected {
+				t.Errorf("%d chunks are listed for checkpoint %d, expected %d", count, checkpoint, expected)
+			}
+		}
 		time.Sleep(demandLifetime)
 		requireAwaited(uploadID, 0)
 

@@ -186,6 +186,9 @@ func (h handler) AwaitSnapshot(ctx context.Context, request *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	chunkCount, err := stored.addDemand(baseHash, request.Msg.MinCheckpoint)
-	return connect.NewResponse(&api.AwaitSnapshotResponse{ChunkCount: chunkCount}), err
+	response, err := stored.addDemand(baseHash, request.Msg.MinCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
 }

@@ -45,9 +45,14 @@ func (s *shardStore) putChunk(log *storage.ShardStore, upload chunkUpload) error
 	}
 	composite, remaining := base.planComposite(chunk)
 	if !upload.mayReuseRows || len(composite.Layers) == 0 {
-		return s.writeChunkFile(log, manifest, chunk)
+		err = s.writeChunkFile(log, manifest, chunk)
+	} else {
+		err = s.writeComposite(log, manifest, chunk.Hash, composite, remaining)
 	}
-	return s.writeComposite(log, manifest, chunk.Hash, composite, remaining)
+	if err == nil && manifest.isStaged {
+		s.announceChunk(manifest, chunk)
+	}
+	return err
 }
 
 // assembleUpload returns the upload's chunk, which manifest lists, and the base's rows in its range.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
@@ -35,6 +36,8 @@ type storedManifest struct {
 	// attesters holds, in log order, the unrevoked attesters up to shardStore.attestedThrough.
 	attesters []snapshot.Attester
 	demand    demand
+	// latestChunks are the last ones that this upload has stored.
+	latestChunks []*api.StoredChunk
 
 	// uploadErasures holds the tombstones after the checkpoint, while chunks arrive.
 	uploadMutex    sync.Mutex
@@ -60,7 +63,7 @@ type shardStore struct {
 	// chunkMutexes serialize the uploads of one chunk, which can choose different layers.
 	chunkMutexes [16]sync.Mutex
 
-	// stagingMutex guards each manifest's chunkPages, uploadedAt and demand while mutex is held for reading.
+	// stagingMutex guards each manifest's chunkPages, uploadedAt, demand and latestChunks while mutex is held for reading.
 	stagingMutex sync.Mutex
 	// mutex is held for reading by chunk uploads, and for writing by every other change.
 	mutex     sync.RWMutex

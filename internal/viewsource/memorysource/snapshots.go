@@ -56,7 +56,9 @@ func (s *Source) EnsureCheckpoint(context.Context, uint64) (uint64, error) {
 }
 
 // AwaitSnapshot implements viewsource.Source. The Source has no uploads in progress.
-func (s *Source) AwaitSnapshot(context.Context, entry.Hash, uint64) (uint64, error) { return 0, nil }
+func (s *Source) AwaitSnapshot(context.Context, entry.Hash, uint64) (viewsource.UploadProgress, error) {
+	return viewsource.UploadProgress{}, nil
+}
 
 // GetAwaitedCheckpoint implements viewsource.Upload.
 func (s *Source) GetAwaitedCheckpoint() uint64 { return 0 }
