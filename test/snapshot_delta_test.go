@@ -1,8 +1,11 @@
 package test
 
 import (
+	"bytes"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -40,4 +43,33 @@ func TestViewRestoresFromABaseAndItsDeltas(t *testing.T) {
 	c.MustRun("", "erase", "nl/rtm", "--key", "erased-key")
 	c.MustRun("", "compact", "nl/rtm")
 	c.requireRestored(checkpoint, c.openView(c.newReader(), view.Options{}))
+}
+
+// hasChunkWith reports whether a node's chunk file contains text.
+func (c viewCluster) hasChunkWith(text string) (found bool) {
+	_ = filepath.WalkDir(c.Directory, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(filepath.Dir(path)) == "chunks" {
+			data, _ := os.ReadFile(path)
+			found = found || bytes.Contains(data, []byte(text))
+		}
+		return nil
+	})
+	return found
+}
+
+func TestErasureReachesThePayloadPartOfASnapshot(t *testing.T) {
+	c := startViewCluster(t)
+	erased, kept := harness.GenerateRandomText(500), harness.GenerateRandomText(500)
+	c.appendEvent("erased-key", "loaded", `"`+erased+`"`)
+	c.appendEvent("kept-key", "loaded", `"`+kept+`"`)
+	c.createSnapshot()
+	const name = "custody/payloads"
+	if !c.hasChunkWith(erased) || !strings.Contains(c.MustRun("", "snapshots", "nl/rtm", "--view-name", name).Stdout, name) {
+		t.Fatal("the replicas have no payload part with the payload before its erasure")
+	}
+	c.MustRun("", "erase", "nl/rtm", "--key", "erased-key")
+	c.MustRun("", "compact", "nl/rtm")
+	if c.hasChunkWith(erased) || !c.hasChunkWith(kept) {
+		t.Error("the erasure missed the payload part, or removed another payload")
+	}
 }

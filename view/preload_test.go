@@ -77,9 +77,11 @@ func TestAwaitedChunksAreLoadedDuringTheUploadAndKeptOnlyIfAttested(t *testing.T
 				f.definition.NewIndex = func() Index { return &forgeryDetector{mirrorIndex{states: map[string]string{}}, t} }
 				source := &listingSource{demandSource: &demandSource{Attester: f.newAttesterSource("attester")}}
 				attester := f.openView(source, Options{Attest: true})
-				f.appendToKeys(0, rowCount, "plain", strings.Repeat("x", 520<<10))
+				for index := range rowCount {
+					f.appendToKeys(index, 1, "plain", strings.Repeat("x", 520<<10))
+				}
 				expectedCheckpoint := f.appendSnapshot(attester)
-				for range 4 {
+				for range 20 {
 					f.appendToKeys(0, rowCount, "plain", "x")
 				}
 				if tested.hasForgedChunk {
