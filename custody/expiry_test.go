@@ -322,6 +322,10 @@ func (slowSource) ReadHistory(context.Context, entry.KeyHash, uint64, uint64, fu
 	return entry.Errorf(entry.CodeUnavailable, "the object store is unavailable")
 }
 
+func (s slowSource) ReadHistories(ctx context.Context, keyHashes []entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	return s.ReadHistory(ctx, keyHashes[0], from, to, consume)
+}
+
 func openSlowView(t *testing.T, source *memorysource.Source) *view.View {
 	source.Publish()
 	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: slowSource{source}}, view.Options{Logger: slog.New(slog.DiscardHandler)}))
@@ -359,8 +363,9 @@ func TestHoldingsAnswerWhileHistoryOfErasedEventIsUnavailable(t *testing.T) {
 		v := openSlowView(t, source)
 		source.Log.Admin.EraseEvent("other", position, 0)
 		source.Publish()
-		_, err := ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 10)
-		testutil.ExpectFailure(t, "is reducing again after an erasure", err)
+		if page, err := ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 10); !slices.Equal(page.Keys, []string{"box"}) {
+			t.Errorf("Keys = %v, expected box; error: %v", page.Keys, err)
+		}
 	})
 }
 

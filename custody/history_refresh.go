@@ -62,8 +62,8 @@ type historyBatch struct {
 
 // updateFrozen calls update with the shard frozen and the history index locked.
 func (r *historyRefresh) updateFrozen(ctx context.Context, update func(*shardRows)) error {
-	_, err := r.view.ReadAt(ctx, view.Positions{r.shard: r.endPosition}, func(reader *view.Reader) error {
-		current := reader.GetIndex(r.shard).(*index).getOrCreateHistory(reader.GetShardID(r.shard))
+	_, err := r.view.ReadPendingRows(ctx, view.Positions{r.shard: r.endPosition}, func(reader *view.Reader) error {
+		current := reader.GetPartialIndex(r.shard).(*index).getOrCreateHistory(reader.GetShardID(r.shard))
 		if r.history == nil {
 			r.history = current
 		} else if r.history != current {

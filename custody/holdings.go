@@ -120,7 +120,7 @@ func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdin
 				return Holdings{}, err
 			}
 		}
-		positions, err := v.ReadAt(ctx, view.Positions{scan.shard: minPosition}, scan.runStep)
+		positions, err := v.ReadPendingRows(ctx, view.Positions{scan.shard: minPosition}, scan.runStep)
 		switch {
 		case err != nil:
 			return Holdings{}, err
@@ -140,7 +140,7 @@ func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdin
 
 // holdingsScan computes one page in short steps, between which the shard advances. Each step first
 // visits the rows that have changed, so the page is exact at the position of the last step, but for
-// the keys in changed.
+// the keys in changed. The end of a row's rebuild after an erasure is such a change; see requireRebuiltRows.
 type holdingsScan struct {
 	shard           entry.ShardName
 	party, afterKey string
@@ -163,6 +163,8 @@ type holdingsScan struct {
 	pending []entry.KeyHash
 	// expandedParents are the keys whose children have been added to pending. It is nil before the first step.
 	expandedParents map[string]bool
+	// linkedRows has the visited rows that count through a link or as a spelling, whatever holders they name.
+	linkedRows map[entry.KeyHash]struct{}
 	// holderTimes has the held keys between afterKey and endKey, which is empty while all fit.
 	holderTimes map[string]int64
 	endKey      string
@@ -175,8 +177,8 @@ func (s *holdingsScan) prepareScan(ctx context.Context, v *view.View, minPositio
 	if err != nil {
 		return err
 	}
-	positions, err := v.ReadAt(ctx, view.Positions{s.shard: minPosition}, func(reader *view.Reader) error {
-		s.index, s.history = reader.GetIndex(s.shard).(*index), history
+	positions, err := v.ReadPendingRows(ctx, view.Positions{s.shard: minPosition}, func(reader *view.Reader) error {
+		s.index, s.history = reader.GetPartialIndex(s.shard).(*index), history
 		s.changedKeys, s.removedKeys, s.changed, s.expandedParents = nil, nil, map[string]bool{}, nil
 		s.index.addScan(s)
 		return nil
@@ -200,15 +202,15 @@ func (s *holdingsScan) isComplete() bool {
 
 func (s *holdingsScan) runStep(reader *view.Reader) error {
 	// A view that starts afresh has a new index.
-	if current := reader.GetIndex(s.shard).(*index); current != s.index || s.history != nil && s.history != current.history.Load() {
+	if current := reader.GetPartialIndex(s.shard).(*index); current != s.index || s.history != nil && s.history != current.history.Load() {
 		s.stopScan()
 		return nil
 	}
 	defer s.history.lockForReading()()
-	rows := &shardRows{reader: reader, shard: s.shard, history: s.history}
 	if s.expandedParents == nil {
 		s.startPage()
 	}
+	rows := &shardRows{reader: reader, shard: s.shard, history: s.history, linkedRows: s.linkedRows}
 	s.visitChanges(rows, append(s.removedKeys, s.listUncheckedChanges(rows)...), true)
 	s.visitChanges(rows, s.changedKeys, false)
 	s.changedKeys, s.removedKeys = nil, nil
@@ -220,13 +222,27 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 	if len(s.pending) == 0 && s.hasLostPage() {
 		s.stopScan()
 	}
+	if s.isComplete() && reader.HasPendingRows(s.shard) {
+		s.requireRebuiltRows(reader)
+	}
 	if s.isComplete() && (s.listsCandidates || len(s.changed) != 0) {
 		s.index.undo.addPosition(reader.Get(s.shard, nil).Position)
 	}
 	return rows.err
 }
 
+// requireRebuiltRows adds a step after the rebuild of each row that may change the page. A rebuild gives a row no holder
+// or parent that it lacked before the erasure, except one that it has evicted or that a declaration has withdrawn.
+func (s *holdingsScan) requireRebuiltRows(reader *view.Reader) {
+	bucketTerm := evictedHolderPrefix + string(computeHolderBucket([]byte(s.party)))
+	for _, term := range [...]string{holderPrefix + s.party, formerHolderPrefix + s.party, bucketTerm, anyHolderTerm, withdrawalTerm} {
+		reader.RequireRows(s.shard, s.index.ListKeyHashes(term))
+	}
+	reader.RequireRows(s.shard, maps.Keys(s.linkedRows))
+}
+
 func (s *holdingsScan) startPage() {
+	s.linkedRows = map[entry.KeyHash]struct{}{}
 	s.pending = s.index.appendListed(nil, s.history, holderPrefix+s.party)
 	s.pending = s.index.appendListed(s.pending, s.history, anyHolderTerm)
 	s.pending = s.index.appendListed(s.pending, s.history, evictedHolderPrefix+string(computeHolderBucket([]byte(s.party))))
@@ -327,6 +343,9 @@ func (s *holdingsScan) updateKey(rows *shardRows, key, normalizedKey string, shi
 	}
 	if complete := s.history.findShipment(normalizedKey); complete != nil {
 		shipment.facts = complete.facts
+	}
+	if shipment.facts.hasParent() {
+		rows.addLinkedRow(normalizedKey)
 	}
 	latest, needsHistory := s.findPossession(rows, normalizedKey, shipment)
 	if _, isChanged := s.changed[normalizedKey]; needsHistory && !isChanged {

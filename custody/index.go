@@ -249,7 +249,7 @@ func (l factList) hasLinkTo(parent []byte) bool {
 // OnErase implements view.ErasureObserver.
 func (i *index) OnErase(keyHash entry.KeyHash) {
 	i.cache.recordErasure(keyHash)
-	i.undo.recordErasure()
+	i.undo.recordErasure(keyHash)
 	if history := i.history.Load(); history != nil {
 		if key := history.recordErasure(keyHash); key != "" {
 			i.notifyScans([]byte(key), true)

@@ -30,8 +30,16 @@ type shardRows struct {
 	history *historyIndex
 	// parents caches the states of parents.
 	parents map[string]*state
+	// linkedRows, if not nil, receives the key hashes of the parents and merged spellings that are read.
+	linkedRows map[entry.KeyHash]struct{}
 	// err is the first error in decoding a state.
 	err error
+}
+
+func (r *shardRows) addLinkedRow(key string) {
+	if r.linkedRows != nil {
+		r.linkedRows[entry.HashKey(r.reader.GetShardID(r.shard), []byte(key))] = struct{}{}
+	}
 }
 
 func (r *shardRows) decodeRow(row view.Row) *state {
@@ -48,6 +56,7 @@ func (r *shardRows) mergeAliases(key string) *mergedRow {
 	}
 	merged := &mergedRow{}
 	for _, spelling := range append(aliases, key) {
+		r.addLinkedRow(spelling)
 		if row := r.reader.Get(r.shard, []byte(spelling)); len(row.State) != 0 {
 			merged.addState(RowAddress{r.shard, spelling}, *r.decodeRow(row))
 		}
@@ -62,6 +71,7 @@ func (r *shardRows) getState(key string) *state {
 		if r.parents == nil || len(r.parents) >= maxParentCount {
 			r.parents = map[string]*state{}
 		}
+		r.addLinkedRow(key)
 		if complete := r.history.findShipment(key); complete != nil {
 			parent = &state{facts: complete.facts}
 		} else if merged := r.mergeAliases(key); merged != nil {

@@ -361,7 +361,8 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 	if s.options.ListsChildren {
 		rows := &shardRows{reader: reader, shard: s.shard, history: history}
 		s.childKeys[normalized] = nil
-		for _, keyHash := range reader.GetIndex(s.shard).(*index).appendListed(nil, history, parentPrefix+normalized) {
+		// An erasure gives a row no parent that the index lacks, unless the row has evicted links and so is a candidate.
+		for _, keyHash := range reader.GetKeyIndex(s.shard).(*index).appendListed(nil, history, parentPrefix+normalized) {
 			child, _ := rows.getByKeyHash(keyHash)
 			s.childKeys[normalized] = append(s.childKeys[normalized], []byte(child))
 		}

@@ -33,7 +33,7 @@ type undoInterval struct {
 	byteCount int
 }
 
-// addPosition is called while the shard is frozen at position, and no row is being reduced again.
+// addPosition is called while the shard is frozen at position.
 func (l *undoLog) addPosition(position uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -54,14 +54,33 @@ func (l *undoLog) recordChange(change view.Change) {
 	if l.dropOldIntervals(); len(l.intervals) == 0 || len(change.OldState) == 0 {
 		return
 	}
-	if last := &l.intervals[len(l.intervals)-1]; last.states[change.KeyHash] == nil {
-		last.states[change.KeyHash] = bytes.Clone(change.OldState)
-		last.byteCount, l.byteCount = last.byteCount+len(change.OldState), l.byteCount+len(change.OldState)
+	if change.IsPending {
+		l.addState(change.KeyHash, unknownState)
+	} else {
+		l.addState(change.KeyHash, change.OldState)
 	}
 }
 
-// recordErasure drops all states, since any may have erased content.
-func (l *undoLog) recordErasure() { l.intervals, l.byteCount = nil, 0 }
+// unknownState stands for a state that may have erased content.
+var unknownState = []byte{}
+
+// addState copies state to the last interval, unless that has one for keyHash.
+func (l *undoLog) addState(keyHash entry.KeyHash, state []byte) {
+	if last := &l.intervals[len(l.intervals)-1]; last.states[keyHash] == nil {
+		byteCount := len(keyHash) + len(state)
+		last.states[keyHash], last.byteCount, l.byteCount = bytes.Clone(state), last.byteCount+byteCount, l.byteCount+byteCount
+	}
+}
+
+// recordErasure drops the states of keyHash.
+func (l *undoLog) recordErasure(keyHash entry.KeyHash) {
+	for _, interval := range l.intervals {
+		delete(interval.states, keyHash)
+	}
+	if len(l.intervals) != 0 {
+		l.addState(keyHash, unknownState)
+	}
+}
 
 // findState returns the state at position of a row that has changed since, or nil if it is not known.
 func (l *undoLog) findState(keyHash entry.KeyHash, position uint64) []byte {
@@ -72,8 +91,10 @@ func (l *undoLog) findState(keyHash entry.KeyHash, position uint64) []byte {
 		return nil
 	}
 	for _, interval := range l.intervals[start:] {
-		if state := interval.states[keyHash]; state != nil {
+		if state := interval.states[keyHash]; len(state) != 0 {
 			return bytes.Clone(state)
+		} else if state != nil {
+			break
 		}
 	}
 	return nil

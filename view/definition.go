@@ -111,6 +111,8 @@ type Change struct {
 	OldState, NewState []byte
 	// FirstPosition is that of the row with NewState. The erasure of a pin can add a row whose first event is old.
 	FirstPosition uint64
+	// IsPending reports that the row is being reduced again, so that either state may include erased events.
+	IsPending bool
 }
 
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)

@@ -12,7 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
-// maxConcurrentRebuilds bounds the key histories that a shard fetches at a time.
+// maxConcurrentRebuilds bounds the key histories, or batches of them, that a shard fetches at a time.
 const maxConcurrentRebuilds = 8
 
 // applyTombstone stages the removal of every row that the tombstone matches, or starts its rebuild.
@@ -121,25 +121,33 @@ func (r *rowRebuild) trackLaterStubs() {
 	}
 }
 
-func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
-	from := r.expected.FirstPosition
+// getFirstPosition returns the first position of the history that r needs.
+func (r *rowRebuild) getFirstPosition() uint64 {
 	if r.base != nil {
-		from = r.base.getVerifiedRow().LastPosition + 1
+		return r.base.getVerifiedRow().LastPosition + 1
 	}
-	return r.table.source.ReadHistory(ctx, r.expected.KeyHash, from, r.lastPosition, func(history viewsource.History) error {
-		// A tombstone follows its targets. If the replica sent a body that one of
-		// them erases, a second pass omits it; the history is never buffered.
-		for range 2 {
-			isComplete, err := r.reduceHistory(ctx, history)
-			if err != nil {
-				return err
-			}
-			if isComplete {
-				return r.checkLaterStubs(ctx)
-			}
-		}
-		return r.newMismatchError()
+	return r.expected.FirstPosition
+}
+
+func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
+	return r.table.source.ReadHistory(ctx, r.expected.KeyHash, r.getFirstPosition(), r.lastPosition, func(history viewsource.History) error {
+		return r.reduceAndVerify(ctx, history)
 	})
+}
+
+func (r *rowRebuild) reduceAndVerify(ctx context.Context, history viewsource.History) error {
+	// A tombstone follows its targets. If the replica sent a body that one of
+	// them erases, a second pass omits it, so history need not be buffered.
+	for range 2 {
+		isComplete, err := r.reduceHistory(ctx, history)
+		if err != nil {
+			return err
+		}
+		if isComplete {
+			return r.checkLaterStubs(ctx)
+		}
+	}
+	return r.newMismatchError()
 }
 
 // reduceHistory computes r.row, and reports whether its state omits all erased events.

@@ -22,6 +22,8 @@ type hiddenRows struct {
 	// rows maps each row to a channel that its removal closes. emptied is closed with the last.
 	rows    map[entry.KeyHash]chan struct{}
 	emptied chan struct{}
+	// requested has the rows that readers have begun to wait for since the last takeRequested.
+	requested map[entry.KeyHash]struct{}
 }
 
 func (h *hiddenRows) hideRow(keyHash entry.KeyHash) {
@@ -50,7 +52,7 @@ func (h *hiddenRows) showRebuilt() {
 	h.rowCount.Store(int64(len(h.rows)))
 	if h.rebuilt = nil; len(h.rows) == 0 {
 		close(h.emptied)
-		h.rows, h.emptied = nil, nil
+		h.rows, h.emptied, h.requested = nil, nil, nil
 	}
 }
 
@@ -62,6 +64,27 @@ func (h *hiddenRows) findRow(keyHash entry.KeyHash) <-chan struct{} {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return h.rows[keyHash]
+}
+
+// requestRow is findRow for a reader that will wait. It gives the row's rebuild priority.
+func (h *hiddenRows) requestRow(keyHash entry.KeyHash) <-chan struct{} {
+	rebuilt := h.findRow(keyHash)
+	if rebuilt != nil {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if h.requested == nil {
+			h.requested = map[entry.KeyHash]struct{}{}
+		}
+		h.requested[keyHash] = struct{}{}
+	}
+	return rebuilt
+}
+
+func (h *hiddenRows) takeRequested() (requested map[entry.KeyHash]struct{}) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	requested, h.requested = h.requested, nil
+	return requested
 }
 
 // findAny is findRow for all rows.

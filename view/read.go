@@ -97,7 +97,7 @@ func (s *shardView) readVisibleRow(keyHash entry.KeyHash) (Row, <-chan struct{})
 	for hidden := &s.table.hidden; ; {
 		removalCount := hidden.removalCount.Load()
 		row := s.readRow(keyHash)
-		if rebuilt := hidden.findRow(keyHash); rebuilt != nil {
+		if rebuilt := hidden.requestRow(keyHash); rebuilt != nil {
 			return Row{}, rebuilt
 		} else if hidden.removalCount.Load() == removalCount {
 			return row, nil
@@ -196,6 +196,8 @@ type Reader struct {
 	positions Positions
 	// isComplete is set once no row is known to be hidden at positions.
 	isComplete bool
+	// readsPendingRows is set in a call of ReadPendingRows.
+	readsPendingRows bool
 	// rebuilt is set if the call has used a hidden row of rebuildingShard, and is closed when that is visible.
 	rebuilt         <-chan struct{}
 	rebuildingShard *shardView
@@ -235,7 +237,7 @@ func (r *Reader) GetByKeyHash(shard entry.ShardName, keyHash entry.KeyHash) Row 
 }
 
 func (r *Reader) getRow(frozen *shardView, keyHash entry.KeyHash) Row {
-	if r.addDependency(frozen, frozen.table.hidden.findRow(keyHash)) {
+	if !r.readsPendingRows && r.addDependency(frozen, frozen.table.hidden.requestRow(keyHash)) {
 		return Row{}
 	}
 	return frozen.readRow(keyHash)

@@ -12,8 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
-	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -35,6 +33,11 @@ type pendingRow struct {
 	movePosition uint64
 	// step is the next fetch.
 	step *rowRebuild
+	// isWaiting reports that no worker has taken step. It may join a batch of up to maxBatchSize rows.
+	isWaiting    bool
+	maxBatchSize int
+	// isRequested reports that a reader has waited for the row.
+	isRequested bool
 	// ctx ends when the rebuild is obsolete.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -42,14 +45,17 @@ type pendingRow struct {
 
 // rebuildQueue holds a table's background rebuilds. The table's current writer owns it.
 type rebuildQueue struct {
-	rows    map[entry.KeyHash]*pendingRow
-	waiting []*pendingRow
+	rows map[entry.KeyHash]*pendingRow
+	// requested has the rows that readers wait for, and precedes waiting. A row can be in both.
+	waiting, requested []*pendingRow
 	// citing maps a position that the table has not reached to the rows whose histories cite it as a
 	// tombstone. If it is accepted, it restarts or removes them.
 	citing      map[uint64][]*pendingRow
 	tailBytes   int
 	workerCount int
 	workers     sync.WaitGroup
+	// batchCount is the number of workers that have several rows.
+	batchCount int
 	// ctx ends the workers. It is nil before the first rebuild.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -66,12 +72,13 @@ func (t *table) startRebuild(ctx context.Context, step *rowRebuild) {
 	step.expected.Key, step.expected.State = nil, nil
 	step.targets, step.stubs = slices.Clone(step.targets), &stubTracker{}
 	keyHash := step.expected.KeyHash
-	if previous := q.rows[keyHash]; previous != nil {
+	previous := q.rows[keyHash]
+	if previous != nil {
 		q.stopRow(previous)
 	} else if t.hidden.hideRow(keyHash); step.expected.IsStub() {
 		t.hiddenStubs.hideRow(keyHash)
 	}
-	pending := &pendingRow{expected: step.expected, step: step}
+	pending := &pendingRow{expected: step.expected, step: step, maxBatchSize: maxBatchRowCount, isRequested: previous != nil && previous.isRequested}
 	pending.ctx, pending.cancel = context.WithCancel(q.ctx)
 	q.rows[keyHash] = pending
 	t.enqueueRebuilds(pending)
@@ -79,8 +86,19 @@ func (t *table) startRebuild(ctx context.Context, step *rowRebuild) {
 
 func (t *table) enqueueRebuilds(rows ...*pendingRow) {
 	q := &t.rebuilds
-	q.waiting = append(q.waiting, rows...)
-	for range min(len(rows), maxConcurrentRebuilds-q.workerCount) {
+	for _, pending := range rows {
+		if pending.isWaiting = true; pending.isRequested {
+			q.requested = append(q.requested, pending)
+		} else {
+			q.waiting = append(q.waiting, pending)
+		}
+	}
+	t.startWorkers(len(rows))
+}
+
+func (t *table) startWorkers(maxCount int) {
+	q := &t.rebuilds
+	for range min(maxCount, maxConcurrentRebuilds-q.workerCount) {
 		q.workerCount++
 		ctx := q.ctx
 		q.workers.Go(func() { t.runRebuilds(ctx) })
@@ -118,7 +136,7 @@ func (t *table) stopRebuilds() {
 		for keyHash := range q.rows {
 			t.endRebuild(keyHash)
 		}
-		q.ctx, q.waiting, q.citing, q.workerCount = nil, nil, nil, 0
+		q.ctx, q.waiting, q.requested, q.citing, q.workerCount, q.batchCount = nil, nil, nil, nil, 0, 0
 	}
 }
 
@@ -171,32 +189,7 @@ func (t *table) resumeCitingRebuilds(position uint64) {
 	}
 }
 
-// runRebuilds is one worker. It fetches and reduces concurrently with the tail, and borrows the
-// table only to store a result and to take the next row.
-func (t *table) runRebuilds(ctx context.Context) {
-	q := &t.rebuilds
-	var pending *pendingRow
-	for t.writer.borrowTable(ctx, func() {
-		if pending != nil && pending.ctx.Err() == nil {
-			t.finishStep(pending)
-		}
-		for pending = nil; pending == nil && len(q.waiting) != 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
-			if q.waiting[0].ctx.Err() == nil {
-				pending = q.waiting[0]
-			}
-		}
-		if pending == nil {
-			q.workerCount--
-		}
-	}) && pending != nil {
-		// The source has retried already. An error that lasts, such as a revocation, also ends the stream.
-		for backoff := viewsource.NewBackoff(); pending.ctx.Err() == nil && pending.step.fetchAndReduce(pending.ctx) != nil; {
-			wait.Sleep(pending.ctx, backoff.GetNextDelay(nil))
-		}
-	}
-}
-
-// finishStep publishes the row of a successful step, or arranges what it still needs.
+// finishStep stages the row of a successful step, or arranges what it still needs.
 func (t *table) finishStep(pending *pendingRow) {
 	step := pending.step
 	switch {
@@ -223,8 +216,6 @@ func (t *table) finishStep(pending *pendingRow) {
 			t.store.StageRow(&step.row, 0)
 		}
 		t.endRebuild(step.row.KeyHash)
-		t.builder.clearBuffers()
-		t.changeRows(t.servedPosition, t.commitStaged)
 	}
 }
 

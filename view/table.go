@@ -248,11 +248,12 @@ func (t *table) changeRows(servedPosition uint64, change func(servedPosition uin
 }
 
 func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
+	isPending := t.hidden.findRow(oldRow.KeyHash) != nil
 	hasLostKey := len(oldRow.Key) != 0 && len(newRow.Key) == 0
 	if (hasLostKey || oldRow.FirstPosition != newRow.FirstPosition) && len(oldRow.State) != 0 && len(newRow.State) != 0 {
 		// All of the row's events are erased, or the key lost its row and got another since the last commit.
-		t.index.OnChange(Change{Key: oldRow.Key, KeyHash: oldRow.KeyHash, OldState: oldRow.State})
-		t.index.OnChange(Change{Key: newRow.Key, KeyHash: newRow.KeyHash, NewState: newRow.State, FirstPosition: newRow.FirstPosition})
+		t.index.OnChange(Change{Key: oldRow.Key, KeyHash: oldRow.KeyHash, OldState: oldRow.State, IsPending: isPending})
+		t.index.OnChange(Change{Key: newRow.Key, KeyHash: newRow.KeyHash, NewState: newRow.State, FirstPosition: newRow.FirstPosition, IsPending: isPending})
 		return
 	}
 	if bytes.Equal(oldRow.State, newRow.State) && (len(oldRow.Key) == len(newRow.Key) || len(newRow.State) == 0) {
@@ -262,5 +263,5 @@ func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
 	if len(newRow.State) == 0 {
 		present = oldRow
 	}
-	t.index.OnChange(Change{Key: present.Key, KeyHash: present.KeyHash, OldState: oldRow.State, NewState: newRow.State, FirstPosition: newRow.FirstPosition})
+	t.index.OnChange(Change{Key: present.Key, KeyHash: present.KeyHash, OldState: oldRow.State, NewState: newRow.State, FirstPosition: newRow.FirstPosition, IsPending: isPending})
 }

@@ -192,8 +192,6 @@ func TestHoldingsReadNoHistoryOfAKeyReceivedDuringTheCall(t *testing.T) {
 		}
 		return nil
 	}
-	if err := checkHistoryReads("other"); err != nil {
-		t.Fatal(err)
-	}
-	testutil.ExpectFailure(t, "history searches", checkHistoryReads("carrier"))
+	testutil.RequireNoError(t, checkHistoryReads("other"))
+	testutil.RequireNoError(t, checkHistoryReads("carrier"))
 }

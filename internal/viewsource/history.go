@@ -1,8 +1,10 @@
 package viewsource
 
 import (
+	"bytes"
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -56,7 +58,7 @@ func (c *Cluster) listHistorySources(ctx context.Context) []findFunc {
 func (c *Cluster) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(History) error) error {
 	for backoff := NewBackoff(); ctx.Err() == nil; wait.Sleep(ctx, backoff.GetNextDelay(nil)) {
 		for index, find := range c.listHistorySources(ctx) {
-			err := consume(c.newHistory(ctx, find, keyHash, from, to))
+			err := consume(c.newHistory(ctx, find, []entry.KeyHash{keyHash}, from, to))
 			switch code := entry.GetCode(err); {
 			case err == nil, ctx.Err() != nil, index == 0 && (code == entry.CodePermissionDenied || code == entry.CodeClosed):
 				return err
@@ -70,14 +72,31 @@ func (c *Cluster) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, 
 	return ctx.Err()
 }
 
-func (c *Cluster) newHistory(ctx context.Context, find findFunc, keyHash entry.KeyHash, from, to uint64) History {
+// ReadHistories implements Source.
+func (c *Cluster) ReadHistories(ctx context.Context, keyHashes []entry.KeyHash, from, to uint64, consume func(History) error) error {
+	err := consume(c.newHistory(ctx, c.listHistorySources(ctx)[0], keyHashes, from, to))
+	if entry.GetCode(err).IsIntegrityFailure() {
+		c.OnAlarm(entry.AsError(err), false)
+	}
+	return err
+}
+
+func (c *Cluster) newHistory(ctx context.Context, find findFunc, keyHashes []entry.KeyHash, from, to uint64) History {
+	var encodedKeys []byte
+	for _, keyHash := range slices.SortedFunc(slices.Values(keyHashes), func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) }) {
+		encodedKeys = append(encodedKeys, keyHash[:]...)
+	}
 	return func(yield func(*client.Record, error) bool) {
 		for next := from; next != 0 && next <= to; {
 			var records []client.Record
-			response, err := find(ctx, &api.FindRecordsRequest{
-				Shard: string(c.Shard), Selector: &api.FindRecordsRequest_KeyHash{KeyHash: keyHash[:]},
+			request := &api.FindRecordsRequest{
+				Shard: string(c.Shard), Selector: &api.FindRecordsRequest_KeyHash{KeyHash: encodedKeys},
 				FromPosition: next, ToPosition: to, Limit: historyPageLimit, OmitProofs: true,
-			})
+			}
+			if len(keyHashes) > 1 {
+				request.Selector = &api.FindRecordsRequest_KeyHashes{KeyHashes: encodedKeys}
+			}
+			response, err := find(ctx, request)
 			if err == nil {
 				records, err = c.decodeHistoryPage(ctx, response, next, to)
 			}

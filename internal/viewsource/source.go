@@ -35,6 +35,8 @@ type Source interface {
 	// ReadHistory calls consume with one replica's history of a key, from one
 	// position to another, inclusive, and with further ones until consume succeeds.
 	ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(History) error) error
+	// ReadHistories is one attempt of ReadHistory for the records of up to proof.MaxSelectorKeys distinct keys.
+	ReadHistories(ctx context.Context, keyHashes []entry.KeyHash, from, to uint64, consume func(History) error) error
 	// FindKeyRecords yields, in order and up to position to, the accepted entries with an event of one
 	// of keys, and the tombstones that name one. Each is proved, and a majority confirms that none is
 	// omitted. keys has 1 to proof.MaxSelectorKeys elements. An error ends the sequence.

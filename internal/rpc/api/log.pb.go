@@ -2574,6 +2574,7 @@ type FindRecordsRequest struct {
 	//
 	//	*FindRecordsRequest_KeyHash
 	//	*FindRecordsRequest_Kind
+	//	*FindRecordsRequest_KeyHashes
 	Selector     isFindRecordsRequest_Selector `protobuf_oneof:"selector"`
 	FromPosition uint64                        `protobuf:"varint,4,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
 	// Inclusive; 0 searches to the head. The call waits for a head that covers it.
@@ -2651,6 +2652,15 @@ func (x *FindRecordsRequest) GetKind() uint32 {
 	return 0
 }
 
+func (x *FindRecordsRequest) GetKeyHashes() []byte {
+	if x != nil {
+		if x, ok := x.Selector.(*FindRecordsRequest_KeyHashes); ok {
+			return x.KeyHashes
+		}
+	}
+	return nil
+}
+
 func (x *FindRecordsRequest) GetFromPosition() uint64 {
 	if x != nil {
 		return x.FromPosition
@@ -2700,9 +2710,16 @@ type FindRecordsRequest_Kind struct {
 	Kind uint32 `protobuf:"varint,3,opt,name=kind,proto3,oneof"`
 }
 
+type FindRecordsRequest_KeyHashes struct {
+	// As in FindPositionsRequest.
+	KeyHashes []byte `protobuf:"bytes,9,opt,name=key_hashes,json=keyHashes,proto3,oneof"`
+}
+
 func (*FindRecordsRequest_KeyHash) isFindRecordsRequest_Selector() {}
 
 func (*FindRecordsRequest_Kind) isFindRecordsRequest_Selector() {}
+
+func (*FindRecordsRequest_KeyHashes) isFindRecordsRequest_Selector() {}
 
 type FindRecordsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -3575,11 +3592,13 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x12GetRecordsResponse\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x123\n" +
-	"\arecords\x18\x03 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\"\x89\x02\n" +
+	"\arecords\x18\x03 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\"\xaa\x02\n" +
 	"\x12FindRecordsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\bkey_hash\x18\x02 \x01(\fH\x00R\akeyHash\x12\x14\n" +
-	"\x04kind\x18\x03 \x01(\rH\x00R\x04kind\x12#\n" +
+	"\x04kind\x18\x03 \x01(\rH\x00R\x04kind\x12\x1f\n" +
+	"\n" +
+	"key_hashes\x18\t \x01(\fH\x00R\tkeyHashes\x12#\n" +
 	"\rfrom_position\x18\x04 \x01(\x04R\ffromPosition\x12\x1f\n" +
 	"\vto_position\x18\x05 \x01(\x04R\n" +
 	"toPosition\x12\x14\n" +
@@ -3789,6 +3808,7 @@ func file_chainlog_v1_log_proto_init() {
 	file_chainlog_v1_log_proto_msgTypes[33].OneofWrappers = []any{
 		(*FindRecordsRequest_KeyHash)(nil),
 		(*FindRecordsRequest_Kind)(nil),
+		(*FindRecordsRequest_KeyHashes)(nil),
 	}
 	file_chainlog_v1_log_proto_msgTypes[35].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),

@@ -24,11 +24,7 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "to_position is %d; expected at least from_position (%d)", to, from)
 	}
 	list := proof.PositionList{ShardID: shard.store.GetShardID(), TreeSize: to, FirstPosition: from, LastPosition: to}
-	if keyHashes := request.Msg.GetKeyHashes(); len(keyHashes) > 0 {
-		list.Selector, err = transport.DecodeKeySet(keyHashes)
-	} else {
-		list.Selector, err = decodeSelector(request.Msg.GetKeyHash(), request.Msg.GetKind())
-	}
+	list.Selector, err = decodeSelector(request.Msg.GetKeyHash(), request.Msg.GetKeyHashes(), request.Msg.GetKind())
 	if err != nil {
 		return nil, err
 	}
@@ -66,8 +62,10 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 	}), nil
 }
 
-func decodeSelector(keyHash []byte, kind uint32) (proof.Selector, error) {
+func decodeSelector(keyHash, keyHashes []byte, kind uint32) (proof.Selector, error) {
 	switch {
+	case len(keyHashes) > 0:
+		return transport.DecodeKeySet(keyHashes)
 	case len(keyHash) == len(entry.KeyHash{}):
 		return proof.Selector{KeyHash: entry.KeyHash(keyHash)}, nil
 	case kind != 0 && kind <= math.MaxUint8 && entry.Kind(kind) != entry.KindEvents:

@@ -47,7 +47,7 @@ func (h readHandler) FindRecords(ctx context.Context, request *connect.Request[a
 	if err != nil {
 		return nil, err
 	}
-	selector, err := decodeSelector(request.Msg.GetKeyHash(), request.Msg.GetKind())
+	selector, err := decodeSelector(request.Msg.GetKeyHash(), request.Msg.GetKeyHashes(), request.Msg.GetKind())
 	if err != nil {
 		return nil, err
 	}

@@ -199,7 +199,13 @@ func (s *readService) FindRecords(ctx context.Context, request *connect.Request[
 	}
 	response := &api.FindRecordsResponse{Head: served.encodeHead(), RegistryPosition: served.getRegistryPosition()}
 	to := cmp.Or(query.GetToPosition(), served.size)
-	positions, lastPosition := served.findPositions(newSelector(query.GetKeyHash(), query.GetKind()), query.GetFromPosition(), to, findLimit)
+	selector := newSelector(query.GetKeyHash(), query.GetKind())
+	if keyHashes := query.GetKeyHashes(); len(keyHashes) > 0 {
+		if selector, err = transport.DecodeKeySet(keyHashes); err != nil {
+			return nil, err
+		}
+	}
+	positions, lastPosition := served.findPositions(selector, query.GetFromPosition(), to, findLimit)
 	for _, position := range positions {
 		response.Records = append(response.Records, served.proveRecord(position))
 	}

@@ -120,8 +120,17 @@ func (s *Source) FindKeyRecords(_ context.Context, keys [][]byte, to uint64) ite
 	for _, key := range keys {
 		keyHashes = append(keyHashes, entry.HashKey(s.Log.ID, key))
 	}
+	return s.newKeySetHistory(keyHashes, 1, to)
+}
+
+// ReadHistories implements viewsource.Source.
+func (s *Source) ReadHistories(_ context.Context, keyHashes []entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	return consume(s.newKeySetHistory(keyHashes, from, to))
+}
+
+func (s *Source) newKeySetHistory(keyHashes []entry.KeyHash, from, to uint64) viewsource.History {
 	selector := proof.NewKeySetSelector(keyHashes)
-	records := slices.Concat(s.findRecords(entry.KindEvents, 1, to), s.findRecords(entry.KindTombstone, 1, to))
+	records := slices.Concat(s.findRecords(entry.KindEvents, from, to), s.findRecords(entry.KindTombstone, from, to))
 	records = slices.DeleteFunc(records, func(record client.Record) bool { return !selector.MatchesEntry(record.Entry) })
 	slices.SortFunc(records, func(a, b client.Record) int { return cmp.Compare(a.Position, b.Position) })
 	return NewHistory(records)

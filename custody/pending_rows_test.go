@@ -1,0 +1,83 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/view"
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
+)
+
+// blockedRebuildSource completes no rebuild of a row.
+type blockedRebuildSource struct{ viewsource.Source }
+
+func (s blockedRebuildSource) ReadHistory(ctx context.Context, _ entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	return s.ReadHistories(ctx, nil, from, to, consume)
+}
+
+func (blockedRebuildSource) ReadHistories(ctx context.Context, _ []entry.KeyHash, _, _ uint64, _ func(viewsource.History) error) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestHoldingsDuringRebuildsMatchModelOrAreRefused(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	answerCount := 0
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			definition, maxFactCount := NewDefinition(), rapid.SampledFrom([]int{MaxFactCount, MaxFactCount, 1, 2}).Draw(t, "maxFactCount")
+			definition.Reduce = func(state []byte, event *view.Event) ([]byte, error) {
+				return reduceWithLimit(state, event, maxFactCount)
+			}
+			m := newCustodyMachine(t, definition, rapid.IntRange(0, 3).Draw(t, "relations") != 3, rapid.Bool().Draw(t, "hasExpiry"))
+			for range 8 {
+				m.deliverNew(t)
+				rapid.SampledFrom([]func(*rapid.T){m.deliverNew, m.deliverWithoutTime, m.deliverAgain, m.appendSnapshot}).Draw(t, "action")(t)
+				m.Publish()
+				v := m.openView(t, blockedRebuildSource{m.Source}, view.Options{IgnoreSnapshots: true})
+				testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, modelParties[0], 0, 1))
+				m.eraseDelivery(t)
+				m.Publish()
+				answerCount += m.countCorrectHoldings(t, v)
+				m.Compact()
+			}
+		})
+	})
+	if answerCount == 0 {
+		t.Error("no call of ListHoldings was answered while a row was pending")
+	}
+}
+
+// countCorrectHoldings fails for a wrong answer, and returns the number of answers if v has a pending row.
+func (m *custodyMachine) countCorrectHoldings(t *rapid.T, v *view.View) (answerCount int) {
+	reference := buildModel(m.deliveries)
+	for _, party := range modelParties {
+		expected := slices.DeleteFunc(slices.Clone(modelKeys), func(key string) bool {
+			shipment := reference.getShipment(key)
+			return shipment == nil || shipment.Holder != party
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		page, err := ListHoldings(ctx, v, viewtest.Shard, party, m.Log.GetPosition(), len(modelKeys))
+		if cancel(); entry.GetCode(err) == entry.CodeNotReady {
+			continue
+		}
+		if answerCount++; err != nil || !slices.Equal(page.Keys, expected) {
+			t.Fatalf("the holdings of %s are %v, %v; expected %v", party, page.Keys, err, expected)
+		}
+	}
+	testutil.Must(v.ReadRows(t.Context(), view.Positions{viewtest.Shard: 0}, func(reader *view.Reader) error {
+		if !reader.HasPendingRows(viewtest.Shard) {
+			answerCount = 0
+		}
+		return nil
+	}))
+	return answerCount
+}
