@@ -38,6 +38,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 	flags.BoolVar(&options.FullReplay, "full-replay", false, "make the views ignore snapshots")
 	flags.Float64Var(&options.EraseFraction, "erase-fraction", 0, "erase and compact this `FRACTION` of the keys, a quarter into the measurement")
 	flags.DurationVar(&options.Retention, "retention", 0, "replace all keys by new ones, and expire rows, after this `DURATION`")
+	flags.DurationVar(&options.LogAge, "log-age", 0, "start on shards that were created, with their history, this `DURATION` ago")
 	flags.IntVar(&options.SampleRate, "sample-rate", 0, "record the visible latency of at most `R` entries a second and shard")
 	flags.IntVar(&options.UploadWriters, "upload-writers", 0, "`N` further writers upload a backlog to the busiest shard, in the second quarter of the measurement")
 	flags.BoolVar(&options.Trace, "trace", false, "report each stage's share of the latency")

@@ -66,6 +66,9 @@ type Config struct {
 	// EnableProfiling adds /debug/pprof/ to the monitoring listener. It is off because that
 	// listener has no authentication; enable it to diagnose CPU or memory use.
 	EnableProfiling bool `json:"enable_profiling,omitempty"`
+	// InitialLogAge backdates each new shard up to its first requested checkpoint, so that benchmarks can measure old
+	// shards. It is off because it falsifies log time; set it only in a temporary cluster. See journal/decisions/queries-of-old-shards.md.
+	InitialLogAge Duration `json:"initial_log_age,omitempty"`
 	// ErasureDeadline is the longest time that erased content stays on this node.
 	ErasureDeadline Duration `json:"erasure_deadline,omitempty"`
 	// MaxStaleness is how long a replica serves content that no majority has confirmed. The node
@@ -119,6 +122,9 @@ type WitnessConfig struct {
 	// may be wiped or restored, because a witness without them cosigns any history.
 	StateDirectory string `json:"state_directory"`
 }
+
+// MaxInitialLogAge keeps log time after the Unix epoch.
+const MaxInitialLogAge = 30 * 365 * 24 * time.Hour
 
 // Duration is a time.Duration that JSON encodes as a string such as "1h30m".
 type Duration = client.Duration
@@ -184,6 +190,9 @@ func (c Config) validate() error {
 	} {
 		require(field.value >= field.minimum, "%s is %s; the minimum is %s",
 			field.name, time.Duration(field.value), time.Duration(field.minimum))
+	}
+	if age := time.Duration(c.InitialLogAge); age < 0 || age > MaxInitialLogAge {
+		problems = append(problems, fmt.Errorf("initial_log_age is %s; expected 0 to %s", age, MaxInitialLogAge))
 	}
 	problems = append(problems, staleness.ValidateLimit("max_staleness", time.Duration(c.MaxStaleness)))
 	require(c.MaxPendingBytes >= 4<<20, "max_pending_bytes is %d; the minimum is %d", c.MaxPendingBytes, 4<<20)

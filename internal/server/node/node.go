@@ -383,6 +383,7 @@ func (n *Node) completeEnvironment() {
 	env.Monitor = replica.NewMonitor(env.Self, env.Clock)
 	env.Network = peer.NewNetwork(env.Self, n.credentials.certificate.Load, (*peerHandler)(n), n.logger)
 	env.Network.Locator = n.credentials.locator
+	env.InitialLogAge = time.Duration(n.config.InitialLogAge)
 	env.Scheduler = schedule.New(schedule.Config{RoundInterval: time.Duration(n.config.RoundInterval), ReadRequests: transport.PollStreams, Flush: func() {
 		env.Log.Flush()
 		env.Network.Flush()

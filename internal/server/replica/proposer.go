@@ -199,7 +199,7 @@ func (r *Replica) proposeCheckpointTimer() {
 	if dueAt == 0 || r.now.Monotonic < l.timerProposedAt+checkpointTimerInterval || !r.acceptsAppends() || !r.canPropose() {
 		return
 	}
-	if timestamp, isKnown := r.computeTimestamp(); isKnown && timestamp >= dueAt && r.propose(nil, nil) {
+	if timestamp, isKnown := r.computeTimestamp(); isKnown && r.subtractInitialAge(timestamp) >= dueAt && r.propose(nil, nil) {
 		l.timerProposedAt = r.now.Monotonic
 	}
 }
@@ -209,6 +209,9 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 	timestamp, isKnown := r.computeTimestamp()
 	if !isKnown {
 		return false
+	}
+	if len(checkpointTags) == 0 {
+		timestamp = r.subtractInitialAge(timestamp)
 	}
 	timestamp = max(timestamp, r.applied.minTimestamp, r.log.findLastTimestamp())
 	p := &r.proposer
@@ -227,6 +230,16 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 	r.storeProposal(r.log.getLastIndex()+1, proposal)
 	r.drainReady()
 	return true
+}
+
+// subtractInitialAge returns timestamp minus Config.InitialLogAge, unless the log's time is later than that.
+func (r *Replica) subtractInitialAge(timestamp int64) int64 {
+	age := r.config.InitialLogAge.Microseconds()
+	// Half of the age tolerates clocks that step back.
+	if age == 0 || max(r.pipeline.idleCheckpointDueAt-IdleCheckpointInterval.Microseconds(), r.log.findLastTimestamp()) > timestamp-age/2 {
+		return timestamp
+	}
+	return timestamp - age
 }
 
 // computeTimestamp returns the lower median of the clocks of the voters' nodes, so that a minority of

@@ -24,6 +24,8 @@ const (
 type Config struct {
 	Node    NodeID
 	ShardID entry.Hash
+	// InitialLogAge backdates a new shard's proposals, up to its first requested checkpoint.
+	InitialLogAge time.Duration
 	// Genesis is the shard's signed genesis entry, which the first leader proposes.
 	Genesis   []byte
 	Placement Placement

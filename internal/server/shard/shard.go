@@ -72,6 +72,8 @@ type Environment struct {
 
 	// RegistryClock gives the time by which the registry's grants expire. Its staleness is not used.
 	RegistryClock *staleness.Tracker
+	// InitialLogAge is that of replica.Config.
+	InitialLogAge time.Duration
 	// MayHaveClockRegressed means that a stored time may be older than the wall clock makes it appear.
 	MayHaveClockRegressed bool
 	// GetRegistry returns the node's current registry.
@@ -213,6 +215,9 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		Node: env.Self, ShardID: s.id, Genesis: definition.Genesis, Placement: placement,
 		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(), GetSalvagedPosition: s.store.GetSalvagedPosition,
 		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew && s.store.GetSalvagedPosition() == 0,
+	}
+	if !s.name.IsRegistry() {
+		config.InitialLogAge = env.InitialLogAge
 	}
 	rand.Read(config.Seed[:])
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)

@@ -117,6 +117,8 @@ func (o *LocalOptions) validate() error {
 		return entry.Errorf(entry.CodeInvalidArgument, "country count is %d; expected 1 to %d, and at most one for each shard", o.CountryCount, len(countryCodes))
 	case o.ConfigPath != "" && (o.LeaderSignal != 0 || o.FollowerSignal != 0 || o.ServerCPUs != nil || o.ProfileDirectory != ""):
 		return entry.Errorf(entry.CodeInvalidArgument, "signals, server CPUs and profiles need the temporary cluster; leave out the configuration file")
+	case o.ConfigPath != "" && o.LogAge != 0:
+		return entry.Errorf(entry.CodeInvalidArgument, "a log age needs the temporary cluster; leave out the configuration file")
 	case o.ConfigPath != "" && o.Retention != 0:
 		return entry.Errorf(entry.CodeInvalidArgument, "a retention changes the custody view's snapshots, so it needs the temporary cluster; leave out the configuration file")
 	case o.FollowerSignal != 0 && (o.LeaderSignal != 0 || o.ReplicaCount < 3):
@@ -133,6 +135,7 @@ func (o *LocalOptions) startCluster(ctx context.Context) (*devcluster.Cluster, e
 		ObjectStore: o.ObjectStore,
 		ConfigureNode: func(config *node.Config) {
 			config.EnableProfiling, config.LocalHistoryBytes = o.ProfileDirectory != "", o.LocalHistoryBytes
+			config.InitialLogAge = node.Duration(o.LogAge)
 		},
 	})
 }

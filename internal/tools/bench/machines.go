@@ -105,7 +105,7 @@ func CreatePlan(directory string, topology Topology, options PlanOptions) ([]Pla
 			Directory: directory, Topology: country, Roots: entry.NewRoots(1, entry.GenerateSigner().GetPublicKey()),
 			ConfigureNode: func(config *node.Config) {
 				config.ObjectStore, config.LocalHistoryBytes = objectstore.DeriveCountryURL(topology.ObjectStore, hosts.Country), topology.LocalHistoryBytes
-				config.MaxLeaderStreams = topology.MaxLeaderStreams
+				config.MaxLeaderStreams, config.InitialLogAge = topology.MaxLeaderStreams, node.Duration(workload.LogAge)
 				config.EgressBytesPerSecond, config.BulkBytesPerSecond, config.EnableProfiling = topology.EgressBytesPerSecond, topology.BulkBytesPerSecond, topology.MonitoringPortOffset != 0
 			},
 		})

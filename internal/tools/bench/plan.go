@@ -17,6 +17,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 )
 
 const (
@@ -65,6 +66,8 @@ type Workload struct {
 	FullReplay bool `json:"full_replay"`
 	// EraseFraction of the keys is erased, and compacted, a quarter into Duration.
 	EraseFraction float64 `json:"erase_fraction"`
+	// LogAge is the log time between each shard's history and the load. The nodes need it as their InitialLogAge.
+	LogAge time.Duration `json:"log_age"`
 	// Retention, if set, is the time in which new keys replace all Keys, and after which an idle row expires.
 	Retention time.Duration `json:"retention"`
 	// SampleRate limits the events per second and shard whose visible latency is recorded; 0 records all that fit in memory.
@@ -93,6 +96,7 @@ func (w *Workload) Validate() error {
 		{"keys", float64(w.Keys), 1, 1e9},
 		{"history factor", float64(w.HistoryFactor), 0, 1e4},
 		{"erase fraction", w.EraseFraction, 0, 1},
+		{"log age (hours)", w.LogAge.Hours(), 0, node.MaxInitialLogAge.Hours()},
 		{"retention (seconds)", w.Retention.Seconds(), 0, 86400},
 		{"sample rate", float64(w.SampleRate), 0, 1e8},
 		{"upload writers", float64(w.UploadWriters), 0, maxWorkerClients},

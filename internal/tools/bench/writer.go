@@ -95,7 +95,7 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 			grant.Permissions |= entry.PermissionRead
 		}
 	})
-	if err == nil && r.isFirst() && r.plan.HistoryFactor > 0 {
+	if err == nil && r.isFirst() && (r.plan.HistoryFactor > 0 || r.plan.LogAge != 0) {
 		err = r.writeHistory(ctx)
 	}
 	if err != nil {
