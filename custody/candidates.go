@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // maxConcurrentSearches bounds the searches in one shard's history.
@@ -29,7 +30,7 @@ func (r *Reader) loadCandidates(ctx context.Context, merger *Merger, party strin
 		searchedKeys[index] = map[string]bool{}
 	}
 	for round := 0; ; round++ {
-		unindexedKeys, err := r.findUnindexedKeys(ctx, searchedKeys)
+		unindexedKeys, err := r.findUnindexedKeys(ctx, party, searchedKeys)
 		if err != nil {
 			return err
 		}
@@ -64,13 +65,29 @@ func (r *Reader) listLatestCandidates(ctx context.Context, party string) ([]stri
 	return slices.Concat(lists...), err
 }
 
-// findUnindexedKeys returns the keys that one shard's view has in memory, and of which another shard
-// has only expired rows. No view can tell that alone, so it searches each shard's history for the
-// keys of the others. The nodes receive only their hashes. It skips and extends each shard's searchedKeys.
-func (r *Reader) findUnindexedKeys(ctx context.Context, searchedKeys []map[string]bool) ([]string, error) {
+// findUnindexedKeys returns, of the keys that one shard's view has in memory and of which another shard
+// has only expired rows, at least those that may concern party.
+func (r *Reader) findUnindexedKeys(ctx context.Context, party string, searchedKeys []map[string]bool) ([]string, error) {
 	if len(r.Queries) == 1 {
 		return nil, nil
 	}
+	minPositions := view.Positions{}
+	for _, query := range r.Queries {
+		minPositions[query.Shard] = query.LatestPosition
+	}
+	candidates, err := r.Source.ListExpiredCandidates(ctx, minPositions, party)
+	if err == nil && len(candidates.Positions) == 0 {
+		return r.searchUnindexedKeys(ctx, searchedKeys)
+	}
+	for index, query := range r.Queries {
+		r.Queries[index].PinPosition(candidates.Positions[query.Shard])
+	}
+	return candidates.Keys, err
+}
+
+// searchUnindexedKeys is findUnindexedKeys for shards that no one view joins. It searches each shard's history for
+// the keys of the others. The nodes receive only their hashes. It skips and extends each shard's searchedKeys.
+func (r *Reader) searchUnindexedKeys(ctx context.Context, searchedKeys []map[string]bool) ([]string, error) {
 	mayHaveExpired, err := queryShards(ctx, r, func(ctx context.Context, query *Query) (bool, error) {
 		page, err := r.Source.ListIndexedKeys(ctx, query, math.MaxUint64)
 		return page.MayHaveExpiredRows, err

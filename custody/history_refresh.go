@@ -27,6 +27,19 @@ var errHistoryDiscarded = errors.New("the history index was discarded")
 // refreshHistory returns the shard's historyIndex once it covers every change up to minPosition and
 // up to the call, or nil if no row can have expired. A call that fails keeps its progress.
 func refreshHistory(ctx context.Context, v *view.View, shard entry.ShardName, minPosition uint64) (*historyIndex, error) {
+	return runRefresh(ctx, v, shard, minPosition, (*historyRefresh).runRounds)
+}
+
+// runIdleRounds is runRounds for the background. It does nothing while a query's rounds run or wait.
+func (r *historyRefresh) runIdleRounds(ctx context.Context) error {
+	if err := r.updateFrozen(ctx, func(*shardRows) {}); err != nil || !r.history.refreshLock.TryAcquire(1) {
+		return err
+	}
+	defer r.history.refreshLock.Release(1)
+	return r.runLockedRounds(ctx, ctx)
+}
+
+func runRefresh(ctx context.Context, v *view.View, shard entry.ShardName, minPosition uint64, runRounds func(*historyRefresh, context.Context) error) (*historyIndex, error) {
 	for {
 		row, err := v.Get(ctx, shard, nil, minPosition)
 		if err != nil {
@@ -36,7 +49,7 @@ func refreshHistory(ctx context.Context, v *view.View, shard entry.ShardName, mi
 			return nil, err
 		}
 		refresh := &historyRefresh{view: v, shard: shard, endPosition: row.Position}
-		if err := refresh.runRounds(ctx); !errors.Is(err, errHistoryDiscarded) {
+		if err := runRounds(refresh, ctx); !errors.Is(err, errHistoryDiscarded) {
 			return refresh.history, err
 		}
 	}

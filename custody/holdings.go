@@ -128,6 +128,9 @@ func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdin
 			scan.stopScan()
 			// A shard's first rows can expire during the scan.
 			if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, scan.shard, EndedRetention); err != nil || !mayHaveExpired || scan.history != nil {
+				if err == nil {
+					startMaintenance(v, []entry.ShardName{scan.shard})
+				}
 				return scan.buildPage(positions[scan.shard]), err
 			}
 		case ctx.Err() != nil:
@@ -234,11 +237,15 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 // requireRebuiltRows adds a step after the rebuild of each row that may change the page. A rebuild gives a row no holder
 // or parent that it lacked before the erasure, except one that it has evicted or that a declaration has withdrawn.
 func (s *holdingsScan) requireRebuiltRows(reader *view.Reader) {
-	bucketTerm := evictedHolderPrefix + string(computeHolderBucket([]byte(s.party)))
-	for _, term := range [...]string{holderPrefix + s.party, formerHolderPrefix + s.party, bucketTerm, anyHolderTerm, withdrawalTerm} {
+	for _, term := range listPossibleHolderTerms(s.party) {
 		reader.RequireRows(s.shard, s.index.ListKeyHashes(term))
 	}
 	reader.RequireRows(s.shard, maps.Keys(s.linkedRows))
+}
+
+// listPossibleHolderTerms returns the terms of the rows that have had a hand-over to party, or that may have dropped one or a link.
+func listPossibleHolderTerms(party string) []string {
+	return []string{holderPrefix + party, formerHolderPrefix + party, evictedHolderPrefix + string(computeHolderBucket([]byte(party))), anyHolderTerm, withdrawalTerm}
 }
 
 func (s *holdingsScan) startPage() {

@@ -37,6 +37,7 @@ type index struct {
 	keylessHoldCount int
 	// history is nil until a query needs it.
 	history atomic.Pointer[historyIndex]
+	joins   joinMemberships
 	cache   historyCache
 	undo    undoLog
 
@@ -164,7 +165,9 @@ func (i *index) normalizeKey(key string) string {
 }
 
 func (i *index) OnChange(change view.Change) {
-	i.undo.recordChange(change)
+	if i.undo.recordChange(change); len(change.OldState) == 0 {
+		i.joins.recordCreation(change.KeyHash)
+	}
 	// reduceEvent wrote the states, so they decode.
 	oldState, _ := decodeState(change.OldState)
 	newState, _ := decodeState(change.NewState)
@@ -197,6 +200,9 @@ func (i *index) OnChange(change view.Change) {
 		i.notifyUnlinked(normalizedKey)
 	}
 	addsParent := i.updateTerms(change.KeyHash, &oldState, &newState)
+	if hadKey != hasKey || addsParent {
+		i.joins.recordChange(change.Key, hadKey && !hasKey, oldState.facts)
+	}
 	switch {
 	case history == nil:
 		return
@@ -250,6 +256,7 @@ func (l factList) hasLinkTo(parent []byte) bool {
 func (i *index) OnErase(keyHash entry.KeyHash) {
 	i.cache.recordErasure(keyHash)
 	i.undo.recordErasure(keyHash)
+	i.joins.recordErasure(keyHash)
 	if history := i.history.Load(); history != nil {
 		if key := history.recordErasure(keyHash); key != "" {
 			i.notifyScans([]byte(key), true)

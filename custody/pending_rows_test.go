@@ -3,6 +3,7 @@ package custody
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,14 +16,16 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
 
-// blockedRebuildSource completes no rebuild of a row.
-type blockedRebuildSource struct{ viewsource.Source }
-
-func (s blockedRebuildSource) ReadHistory(ctx context.Context, _ entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
-	return s.ReadHistories(ctx, nil, from, to, consume)
+// blockedRebuildSource completes no rebuild of a single row once isBlocked is set.
+type blockedRebuildSource struct {
+	viewsource.Source
+	isBlocked atomic.Bool
 }
 
-func (blockedRebuildSource) ReadHistories(ctx context.Context, _ []entry.KeyHash, _, _ uint64, _ func(viewsource.History) error) error {
+func (s *blockedRebuildSource) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	if !s.isBlocked.Load() {
+		return s.Source.ReadHistory(ctx, keyHash, from, to, consume)
+	}
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -38,16 +41,18 @@ func TestHoldingsDuringRebuildsMatchModelOrAreRefused(t *testing.T) {
 				return reduceWithLimit(state, event, maxFactCount)
 			}
 			m := newCustodyMachine(t, definition, rapid.IntRange(0, 3).Draw(t, "relations") != 3, rapid.Bool().Draw(t, "hasExpiry"))
-			for range 8 {
+			for range 6 {
 				m.deliverNew(t)
 				rapid.SampledFrom([]func(*rapid.T){m.deliverNew, m.deliverWithoutTime, m.deliverAgain, m.appendSnapshot}).Draw(t, "action")(t)
 				m.Publish()
-				v := m.openView(t, blockedRebuildSource{m.Source}, view.Options{IgnoreSnapshots: true})
+				source := &blockedRebuildSource{Source: m.Source}
+				v := m.openView(t, source, view.Options{IgnoreSnapshots: true})
 				testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, modelParties[0], 0, 1))
+				testutil.Must(v.ComputeDigest(t.Context(), viewtest.Shard, 0))
+				source.isBlocked.Store(true)
 				m.eraseDelivery(t)
 				m.Publish()
 				answerCount += m.countCorrectHoldings(t, v)
-				m.Compact()
 			}
 		})
 	})

@@ -66,6 +66,7 @@ func TestRowThatGetsItsKeyAgainAfterMinPositionIsACandidate(t *testing.T) {
 	c := newTester(t)
 	for _, key := range []string{"earlier", "later"} {
 		c.EraseEvent(key, c.Append(key, "customs_release", `{}`), 0)
+		c.requireNoShipment(key)
 	}
 	position := c.Append("earlier", "scanned", `{}`)
 	c.requireHoldings("carrier")

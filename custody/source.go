@@ -43,6 +43,8 @@ type Source interface {
 	ListKeys(ctx context.Context, query Query, request PageRequest) (Holdings, error)
 	// ListIndexedKeys is [ListIndexedKeys] on a view that has reached query.LatestPosition, which it raises to the view's.
 	ListIndexedKeys(ctx context.Context, query *Query, afterPosition uint64) (IndexedKeys, error)
+	// ListExpiredCandidates is [ListExpiredCandidates] on a view that has all of the shards. Without one, the result is empty.
+	ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (ExpiredCandidates, error)
 }
 
 // viewSource is the Source of a view in this process.
@@ -73,6 +75,10 @@ func (s viewSource) ListKeys(ctx context.Context, query Query, request PageReque
 		listKeys = ListCandidatesAfter
 	}
 	return listKeys(ctx, s.view, query.Shard, request.Party, request.AfterKey, query.MinPosition, request.MaxCount)
+}
+
+func (s viewSource) ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (ExpiredCandidates, error) {
+	return ListExpiredCandidates(ctx, s.view, minPositions, party)
 }
 
 func (s viewSource) ListIndexedKeys(ctx context.Context, query *Query, afterPosition uint64) (IndexedKeys, error) {

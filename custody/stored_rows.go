@@ -351,7 +351,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 	history := keyIndex.history.Load()
 	defer history.lockForReading()()
 	isSoleSpelling := len(s.spellings[key]) == 1 && (key == normalized || slices.Contains(epcis.ListSpellings(normalized), key))
-	mayHaveExpiredRow := !isSoleSpelling || !history.isOnlyRow(s.rows[normalized])
+	mayHaveExpiredRow := !isSoleSpelling || !history.isOnlyRow(s.rows[normalized]) && !keyIndex.joins.isAbsent(normalized)
 	if mayHaveExpiredRow && !s.options.HasAllFacts {
 		s.uncheckedKeys = append(s.uncheckedKeys, key)
 	}

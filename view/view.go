@@ -101,6 +101,7 @@ type View struct {
 	cancel   context.CancelFunc
 	group    sync.WaitGroup
 	failures failureList
+	tasks    taskSet
 	// unlockCache is set if there is a CacheDirectory.
 	unlockCache func() error
 }
@@ -184,6 +185,7 @@ func (v *View) WaitUntilReady(ctx context.Context) error {
 // Close stops the view and frees its rows. Reads then fail with CodeClosed.
 func (v *View) Close() error {
 	v.cancel()
+	v.tasks.stopAll()
 	v.group.Wait()
 	if v.unlockCache != nil {
 		return v.unlockCache()

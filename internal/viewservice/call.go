@@ -40,6 +40,8 @@ type Query struct {
 	Addresses   []string
 	Shard       entry.ShardName
 	MinPosition uint64
+	// otherShards are further shards that the answer covers, so the view's key must be able to read them too.
+	otherShards []entry.ShardName
 }
 
 // Call makes one request to a view.
@@ -102,6 +104,11 @@ func callView[Response any](ctx context.Context, c *Client, address string, quer
 	defer cancelConnect()
 	ctx, cancel := transport.WithResponseTimeout(ctx, time.Until(deadline)+refusalTimeout)
 	defer cancel(nil)
+	for _, shard := range query.otherShards {
+		if _, err := c.getService(connectCtx, address, shard); err != nil {
+			return nil, err
+		}
+	}
 	service, err := c.getService(connectCtx, address, query.Shard)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package viewservice
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // Source is the custody.Source of views in other processes.
@@ -80,6 +82,37 @@ func (s Source) ListIndexedKeys(ctx context.Context, query *custody.Query, after
 		Position: response.Position, Keys: convertKeys(response.Keys), CandidateKeys: convertKeys(response.CandidateKeys),
 		NextPosition: response.NextPosition, MayHaveExpiredRows: response.MayHaveExpiredRows,
 	}, nil
+}
+
+// ListExpiredCandidates implements custody.Source. It asks only views that Addresses lists for every shard.
+func (s Source) ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (custody.ExpiredCandidates, error) {
+	shards := slices.Sorted(maps.Keys(minPositions))
+	query := Query{Addresses: slices.Clone(s.Addresses[shards[0]]), Shard: shards[0], MinPosition: minPositions[shards[0]]}
+	var otherQueries []*api.ViewQuery
+	for _, shard := range shards[1:] {
+		query.Addresses = slices.DeleteFunc(query.Addresses, func(address string) bool { return !slices.Contains(s.Addresses[shard], address) })
+		otherQueries = append(otherQueries, &api.ViewQuery{Shard: string(shard), MinPosition: minPositions[shard]})
+	}
+	for query.otherShards = shards[1:]; len(query.Addresses) != 0; {
+		response, err := CallViews(ctx, s.Client, query, func(ctx context.Context, service apiconnect.ViewServiceClient, first *api.ViewQuery) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
+			return service.ListExpiredCandidates(ctx, connect.NewRequest(&api.ListExpiredCandidatesRequest{Queries: append([]*api.ViewQuery{first}, otherQueries...), Party: party}))
+		})
+		switch code := entry.GetCode(err); {
+		case code == entry.CodeUnknownShard, code == entry.CodePermissionDenied:
+			// Separate views may have the shards.
+			return custody.ExpiredCandidates{}, nil
+		case response.GetIsIncomplete():
+			continue
+		case err != nil, len(response.Positions) != len(shards):
+			return custody.ExpiredCandidates{}, err
+		}
+		candidates := custody.ExpiredCandidates{Positions: view.Positions{}, Keys: convertKeys(response.Keys)}
+		for index, shard := range shards {
+			candidates.Positions[shard] = response.Positions[index]
+		}
+		return candidates, nil
+	}
+	return custody.ExpiredCandidates{}, nil
 }
 
 // ListKeys implements custody.Source. Its pages have no HolderTimes.

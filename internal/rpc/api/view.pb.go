@@ -952,6 +952,122 @@ func (x *ListIndexedKeysResponse) GetCandidateKeys() [][]byte {
 	return nil
 }
 
+type ListExpiredCandidatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Distinct shards. The first one's wait_ms applies to all.
+	Queries       []*ViewQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	Party         string       `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListExpiredCandidatesRequest) Reset() {
+	*x = ListExpiredCandidatesRequest{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListExpiredCandidatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListExpiredCandidatesRequest) ProtoMessage() {}
+
+func (x *ListExpiredCandidatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListExpiredCandidatesRequest.ProtoReflect.Descriptor instead.
+func (*ListExpiredCandidatesRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListExpiredCandidatesRequest) GetQueries() []*ViewQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *ListExpiredCandidatesRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+type ListExpiredCandidatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query. Empty if the view cannot join these shards; use ListIndexedKeys.
+	Positions []uint64 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// Normalized keys whose expired rows may give them, or their contents, to the party.
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The view is still building its index. Repeat the call.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListExpiredCandidatesResponse) Reset() {
+	*x = ListExpiredCandidatesResponse{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListExpiredCandidatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListExpiredCandidatesResponse) ProtoMessage() {}
+
+func (x *ListExpiredCandidatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListExpiredCandidatesResponse.ProtoReflect.Descriptor instead.
+func (*ListExpiredCandidatesResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListExpiredCandidatesResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ListExpiredCandidatesResponse) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListExpiredCandidatesResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 type GetDigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Query         *ViewQuery             `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
@@ -961,7 +1077,7 @@ type GetDigestRequest struct {
 
 func (x *GetDigestRequest) Reset() {
 	*x = GetDigestRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	mi := &file_chainlog_v1_view_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1089,7 @@ func (x *GetDigestRequest) String() string {
 func (*GetDigestRequest) ProtoMessage() {}
 
 func (x *GetDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	mi := &file_chainlog_v1_view_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1102,7 @@ func (x *GetDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestRequest.ProtoReflect.Descriptor instead.
 func (*GetDigestRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetDigestRequest) GetQuery() *ViewQuery {
@@ -1009,7 +1125,7 @@ type GetDigestResponse struct {
 
 func (x *GetDigestResponse) Reset() {
 	*x = GetDigestResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	mi := &file_chainlog_v1_view_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1137,7 @@ func (x *GetDigestResponse) String() string {
 func (*GetDigestResponse) ProtoMessage() {}
 
 func (x *GetDigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	mi := &file_chainlog_v1_view_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1150,7 @@ func (x *GetDigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestResponse.ProtoReflect.Descriptor instead.
 func (*GetDigestResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetDigestResponse) GetPosition() uint64 {
@@ -1073,7 +1189,7 @@ type GetViewStatusRequest struct {
 
 func (x *GetViewStatusRequest) Reset() {
 	*x = GetViewStatusRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[15]
+	mi := &file_chainlog_v1_view_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1201,7 @@ func (x *GetViewStatusRequest) String() string {
 func (*GetViewStatusRequest) ProtoMessage() {}
 
 func (x *GetViewStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[15]
+	mi := &file_chainlog_v1_view_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1214,7 @@ func (x *GetViewStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetViewStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetViewStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{17}
 }
 
 type GetViewStatusResponse struct {
@@ -1110,7 +1226,7 @@ type GetViewStatusResponse struct {
 
 func (x *GetViewStatusResponse) Reset() {
 	*x = GetViewStatusResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[16]
+	mi := &file_chainlog_v1_view_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1238,7 @@ func (x *GetViewStatusResponse) String() string {
 func (*GetViewStatusResponse) ProtoMessage() {}
 
 func (x *GetViewStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[16]
+	mi := &file_chainlog_v1_view_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1251,7 @@ func (x *GetViewStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetViewStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetViewStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetViewStatusResponse) GetShards() []*ViewShardStatus {
@@ -1163,7 +1279,7 @@ type ViewShardStatus struct {
 
 func (x *ViewShardStatus) Reset() {
 	*x = ViewShardStatus{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[17]
+	mi := &file_chainlog_v1_view_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1291,7 @@ func (x *ViewShardStatus) String() string {
 func (*ViewShardStatus) ProtoMessage() {}
 
 func (x *ViewShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[17]
+	mi := &file_chainlog_v1_view_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1304,7 @@ func (x *ViewShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewShardStatus.ProtoReflect.Descriptor instead.
 func (*ViewShardStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ViewShardStatus) GetShard() string {
@@ -1313,7 +1429,14 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
 	"\rnext_position\x18\x03 \x01(\x04R\fnextPosition\x121\n" +
 	"\x15may_have_expired_rows\x18\x04 \x01(\bR\x12mayHaveExpiredRows\x12%\n" +
-	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\"@\n" +
+	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\"f\n" +
+	"\x1cListExpiredCandidatesRequest\x120\n" +
+	"\aqueries\x18\x01 \x03(\v2\x16.chainlog.v1.ViewQueryR\aqueries\x12\x14\n" +
+	"\x05party\x18\x02 \x01(\tR\x05party\"v\n" +
+	"\x1dListExpiredCandidatesResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"@\n" +
 	"\x10GetDigestRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\"\x94\x01\n" +
 	"\x11GetDigestResponse\x12\x1a\n" +
@@ -1332,12 +1455,13 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\rrestored_from\x18\x05 \x01(\x04R\frestoredFrom\x12/\n" +
 	"\x13attested_checkpoint\x18\x06 \x01(\x04R\x12attestedCheckpoint\x12\x1f\n" +
 	"\valarm_count\x18\a \x01(\x04R\n" +
-	"alarmCount2\xfc\x03\n" +
+	"alarmCount2\xec\x04\n" +
 	"\vViewService\x12P\n" +
 	"\vGetShipment\x12\x1f.chainlog.v1.GetShipmentRequest\x1a .chainlog.v1.GetShipmentResponse\x12S\n" +
 	"\fListHoldings\x12 .chainlog.v1.ListHoldingsRequest\x1a!.chainlog.v1.ListHoldingsResponse\x12D\n" +
 	"\aGetRows\x12\x1b.chainlog.v1.GetRowsRequest\x1a\x1c.chainlog.v1.GetRowsResponse\x12\\\n" +
-	"\x0fListIndexedKeys\x12#.chainlog.v1.ListIndexedKeysRequest\x1a$.chainlog.v1.ListIndexedKeysResponse\x12J\n" +
+	"\x0fListIndexedKeys\x12#.chainlog.v1.ListIndexedKeysRequest\x1a$.chainlog.v1.ListIndexedKeysResponse\x12n\n" +
+	"\x15ListExpiredCandidates\x12).chainlog.v1.ListExpiredCandidatesRequest\x1a*.chainlog.v1.ListExpiredCandidatesResponse\x12J\n" +
 	"\tGetDigest\x12\x1d.chainlog.v1.GetDigestRequest\x1a\x1e.chainlog.v1.GetDigestResponse\x12V\n" +
 	"\rGetViewStatus\x12!.chainlog.v1.GetViewStatusRequest\x1a\".chainlog.v1.GetViewStatusResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
@@ -1353,26 +1477,28 @@ func file_chainlog_v1_view_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_view_proto_rawDescData
 }
 
-var file_chainlog_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_chainlog_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_chainlog_v1_view_proto_goTypes = []any{
-	(*ViewQuery)(nil),               // 0: chainlog.v1.ViewQuery
-	(*GetShipmentRequest)(nil),      // 1: chainlog.v1.GetShipmentRequest
-	(*GetShipmentResponse)(nil),     // 2: chainlog.v1.GetShipmentResponse
-	(*Shipment)(nil),                // 3: chainlog.v1.Shipment
-	(*Hold)(nil),                    // 4: chainlog.v1.Hold
-	(*GrantSubject)(nil),            // 5: chainlog.v1.GrantSubject
-	(*GetRowsRequest)(nil),          // 6: chainlog.v1.GetRowsRequest
-	(*GetRowsResponse)(nil),         // 7: chainlog.v1.GetRowsResponse
-	(*StoredRow)(nil),               // 8: chainlog.v1.StoredRow
-	(*ListHoldingsRequest)(nil),     // 9: chainlog.v1.ListHoldingsRequest
-	(*ListHoldingsResponse)(nil),    // 10: chainlog.v1.ListHoldingsResponse
-	(*ListIndexedKeysRequest)(nil),  // 11: chainlog.v1.ListIndexedKeysRequest
-	(*ListIndexedKeysResponse)(nil), // 12: chainlog.v1.ListIndexedKeysResponse
-	(*GetDigestRequest)(nil),        // 13: chainlog.v1.GetDigestRequest
-	(*GetDigestResponse)(nil),       // 14: chainlog.v1.GetDigestResponse
-	(*GetViewStatusRequest)(nil),    // 15: chainlog.v1.GetViewStatusRequest
-	(*GetViewStatusResponse)(nil),   // 16: chainlog.v1.GetViewStatusResponse
-	(*ViewShardStatus)(nil),         // 17: chainlog.v1.ViewShardStatus
+	(*ViewQuery)(nil),                     // 0: chainlog.v1.ViewQuery
+	(*GetShipmentRequest)(nil),            // 1: chainlog.v1.GetShipmentRequest
+	(*GetShipmentResponse)(nil),           // 2: chainlog.v1.GetShipmentResponse
+	(*Shipment)(nil),                      // 3: chainlog.v1.Shipment
+	(*Hold)(nil),                          // 4: chainlog.v1.Hold
+	(*GrantSubject)(nil),                  // 5: chainlog.v1.GrantSubject
+	(*GetRowsRequest)(nil),                // 6: chainlog.v1.GetRowsRequest
+	(*GetRowsResponse)(nil),               // 7: chainlog.v1.GetRowsResponse
+	(*StoredRow)(nil),                     // 8: chainlog.v1.StoredRow
+	(*ListHoldingsRequest)(nil),           // 9: chainlog.v1.ListHoldingsRequest
+	(*ListHoldingsResponse)(nil),          // 10: chainlog.v1.ListHoldingsResponse
+	(*ListIndexedKeysRequest)(nil),        // 11: chainlog.v1.ListIndexedKeysRequest
+	(*ListIndexedKeysResponse)(nil),       // 12: chainlog.v1.ListIndexedKeysResponse
+	(*ListExpiredCandidatesRequest)(nil),  // 13: chainlog.v1.ListExpiredCandidatesRequest
+	(*ListExpiredCandidatesResponse)(nil), // 14: chainlog.v1.ListExpiredCandidatesResponse
+	(*GetDigestRequest)(nil),              // 15: chainlog.v1.GetDigestRequest
+	(*GetDigestResponse)(nil),             // 16: chainlog.v1.GetDigestResponse
+	(*GetViewStatusRequest)(nil),          // 17: chainlog.v1.GetViewStatusRequest
+	(*GetViewStatusResponse)(nil),         // 18: chainlog.v1.GetViewStatusResponse
+	(*ViewShardStatus)(nil),               // 19: chainlog.v1.ViewShardStatus
 }
 var file_chainlog_v1_view_proto_depIdxs = []int32{
 	0,  // 0: chainlog.v1.GetShipmentRequest.query:type_name -> chainlog.v1.ViewQuery
@@ -1383,25 +1509,28 @@ var file_chainlog_v1_view_proto_depIdxs = []int32{
 	8,  // 5: chainlog.v1.GetRowsResponse.rows:type_name -> chainlog.v1.StoredRow
 	0,  // 6: chainlog.v1.ListHoldingsRequest.query:type_name -> chainlog.v1.ViewQuery
 	0,  // 7: chainlog.v1.ListIndexedKeysRequest.query:type_name -> chainlog.v1.ViewQuery
-	0,  // 8: chainlog.v1.GetDigestRequest.query:type_name -> chainlog.v1.ViewQuery
-	17, // 9: chainlog.v1.GetViewStatusResponse.shards:type_name -> chainlog.v1.ViewShardStatus
-	1,  // 10: chainlog.v1.ViewService.GetShipment:input_type -> chainlog.v1.GetShipmentRequest
-	9,  // 11: chainlog.v1.ViewService.ListHoldings:input_type -> chainlog.v1.ListHoldingsRequest
-	6,  // 12: chainlog.v1.ViewService.GetRows:input_type -> chainlog.v1.GetRowsRequest
-	11, // 13: chainlog.v1.ViewService.ListIndexedKeys:input_type -> chainlog.v1.ListIndexedKeysRequest
-	13, // 14: chainlog.v1.ViewService.GetDigest:input_type -> chainlog.v1.GetDigestRequest
-	15, // 15: chainlog.v1.ViewService.GetViewStatus:input_type -> chainlog.v1.GetViewStatusRequest
-	2,  // 16: chainlog.v1.ViewService.GetShipment:output_type -> chainlog.v1.GetShipmentResponse
-	10, // 17: chainlog.v1.ViewService.ListHoldings:output_type -> chainlog.v1.ListHoldingsResponse
-	7,  // 18: chainlog.v1.ViewService.GetRows:output_type -> chainlog.v1.GetRowsResponse
-	12, // 19: chainlog.v1.ViewService.ListIndexedKeys:output_type -> chainlog.v1.ListIndexedKeysResponse
-	14, // 20: chainlog.v1.ViewService.GetDigest:output_type -> chainlog.v1.GetDigestResponse
-	16, // 21: chainlog.v1.ViewService.GetViewStatus:output_type -> chainlog.v1.GetViewStatusResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 8: chainlog.v1.ListExpiredCandidatesRequest.queries:type_name -> chainlog.v1.ViewQuery
+	0,  // 9: chainlog.v1.GetDigestRequest.query:type_name -> chainlog.v1.ViewQuery
+	19, // 10: chainlog.v1.GetViewStatusResponse.shards:type_name -> chainlog.v1.ViewShardStatus
+	1,  // 11: chainlog.v1.ViewService.GetShipment:input_type -> chainlog.v1.GetShipmentRequest
+	9,  // 12: chainlog.v1.ViewService.ListHoldings:input_type -> chainlog.v1.ListHoldingsRequest
+	6,  // 13: chainlog.v1.ViewService.GetRows:input_type -> chainlog.v1.GetRowsRequest
+	11, // 14: chainlog.v1.ViewService.ListIndexedKeys:input_type -> chainlog.v1.ListIndexedKeysRequest
+	13, // 15: chainlog.v1.ViewService.ListExpiredCandidates:input_type -> chainlog.v1.ListExpiredCandidatesRequest
+	15, // 16: chainlog.v1.ViewService.GetDigest:input_type -> chainlog.v1.GetDigestRequest
+	17, // 17: chainlog.v1.ViewService.GetViewStatus:input_type -> chainlog.v1.GetViewStatusRequest
+	2,  // 18: chainlog.v1.ViewService.GetShipment:output_type -> chainlog.v1.GetShipmentResponse
+	10, // 19: chainlog.v1.ViewService.ListHoldings:output_type -> chainlog.v1.ListHoldingsResponse
+	7,  // 20: chainlog.v1.ViewService.GetRows:output_type -> chainlog.v1.GetRowsResponse
+	12, // 21: chainlog.v1.ViewService.ListIndexedKeys:output_type -> chainlog.v1.ListIndexedKeysResponse
+	14, // 22: chainlog.v1.ViewService.ListExpiredCandidates:output_type -> chainlog.v1.ListExpiredCandidatesResponse
+	16, // 23: chainlog.v1.ViewService.GetDigest:output_type -> chainlog.v1.GetDigestResponse
+	18, // 24: chainlog.v1.ViewService.GetViewStatus:output_type -> chainlog.v1.GetViewStatusResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_view_proto_init() }
@@ -1415,7 +1544,7 @@ func file_chainlog_v1_view_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_view_proto_rawDesc), len(file_chainlog_v1_view_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

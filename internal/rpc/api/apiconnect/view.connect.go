@@ -43,6 +43,9 @@ const (
 	// ViewServiceListIndexedKeysProcedure is the fully-qualified name of the ViewService's
 	// ListIndexedKeys RPC.
 	ViewServiceListIndexedKeysProcedure = "/chainlog.v1.ViewService/ListIndexedKeys"
+	// ViewServiceListExpiredCandidatesProcedure is the fully-qualified name of the ViewService's
+	// ListExpiredCandidates RPC.
+	ViewServiceListExpiredCandidatesProcedure = "/chainlog.v1.ViewService/ListExpiredCandidates"
 	// ViewServiceGetDigestProcedure is the fully-qualified name of the ViewService's GetDigest RPC.
 	ViewServiceGetDigestProcedure = "/chainlog.v1.ViewService/GetDigest"
 	// ViewServiceGetViewStatusProcedure is the fully-qualified name of the ViewService's GetViewStatus
@@ -60,6 +63,8 @@ type ViewServiceClient interface {
 	GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error)
 	// ListIndexedKeys returns the keys whose expired rows the candidates of ListHoldings cover.
 	ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error)
+	// ListExpiredCandidates replaces ListIndexedKeys if the view holds all shards of a query.
+	ListExpiredCandidates(context.Context, *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error)
 	// GetDigest returns a digest that is equal in all views at one position.
 	GetDigest(context.Context, *connect.Request[api.GetDigestRequest]) (*connect.Response[api.GetDigestResponse], error)
 	// GetViewStatus returns each shard's phase and position at once. It is public.
@@ -101,6 +106,12 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(viewServiceMethods.ByName("ListIndexedKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		listExpiredCandidates: connect.NewClient[api.ListExpiredCandidatesRequest, api.ListExpiredCandidatesResponse](
+			httpClient,
+			baseURL+ViewServiceListExpiredCandidatesProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("ListExpiredCandidates")),
+			connect.WithClientOptions(opts...),
+		),
 		getDigest: connect.NewClient[api.GetDigestRequest, api.GetDigestResponse](
 			httpClient,
 			baseURL+ViewServiceGetDigestProcedure,
@@ -118,12 +129,13 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // viewServiceClient implements ViewServiceClient.
 type viewServiceClient struct {
-	getShipment     *connect.Client[api.GetShipmentRequest, api.GetShipmentResponse]
-	listHoldings    *connect.Client[api.ListHoldingsRequest, api.ListHoldingsResponse]
-	getRows         *connect.Client[api.GetRowsRequest, api.GetRowsResponse]
-	listIndexedKeys *connect.Client[api.ListIndexedKeysRequest, api.ListIndexedKeysResponse]
-	getDigest       *connect.Client[api.GetDigestRequest, api.GetDigestResponse]
-	getViewStatus   *connect.Client[api.GetViewStatusRequest, api.GetViewStatusResponse]
+	getShipment           *connect.Client[api.GetShipmentRequest, api.GetShipmentResponse]
+	listHoldings          *connect.Client[api.ListHoldingsRequest, api.ListHoldingsResponse]
+	getRows               *connect.Client[api.GetRowsRequest, api.GetRowsResponse]
+	listIndexedKeys       *connect.Client[api.ListIndexedKeysRequest, api.ListIndexedKeysResponse]
+	listExpiredCandidates *connect.Client[api.ListExpiredCandidatesRequest, api.ListExpiredCandidatesResponse]
+	getDigest             *connect.Client[api.GetDigestRequest, api.GetDigestResponse]
+	getViewStatus         *connect.Client[api.GetViewStatusRequest, api.GetViewStatusResponse]
 }
 
 // GetShipment calls chainlog.v1.ViewService.GetShipment.
@@ -146,6 +158,11 @@ func (c *viewServiceClient) ListIndexedKeys(ctx context.Context, req *connect.Re
 	return c.listIndexedKeys.CallUnary(ctx, req)
 }
 
+// ListExpiredCandidates calls chainlog.v1.ViewService.ListExpiredCandidates.
+func (c *viewServiceClient) ListExpiredCandidates(ctx context.Context, req *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
+	return c.listExpiredCandidates.CallUnary(ctx, req)
+}
+
 // GetDigest calls chainlog.v1.ViewService.GetDigest.
 func (c *viewServiceClient) GetDigest(ctx context.Context, req *connect.Request[api.GetDigestRequest]) (*connect.Response[api.GetDigestResponse], error) {
 	return c.getDigest.CallUnary(ctx, req)
@@ -166,6 +183,8 @@ type ViewServiceHandler interface {
 	GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error)
 	// ListIndexedKeys returns the keys whose expired rows the candidates of ListHoldings cover.
 	ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error)
+	// ListExpiredCandidates replaces ListIndexedKeys if the view holds all shards of a query.
+	ListExpiredCandidates(context.Context, *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error)
 	// GetDigest returns a digest that is equal in all views at one position.
 	GetDigest(context.Context, *connect.Request[api.GetDigestRequest]) (*connect.Response[api.GetDigestResponse], error)
 	// GetViewStatus returns each shard's phase and position at once. It is public.
@@ -203,6 +222,12 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(viewServiceMethods.ByName("ListIndexedKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceListExpiredCandidatesHandler := connect.NewUnaryHandler(
+		ViewServiceListExpiredCandidatesProcedure,
+		svc.ListExpiredCandidates,
+		connect.WithSchema(viewServiceMethods.ByName("ListExpiredCandidates")),
+		connect.WithHandlerOptions(opts...),
+	)
 	viewServiceGetDigestHandler := connect.NewUnaryHandler(
 		ViewServiceGetDigestProcedure,
 		svc.GetDigest,
@@ -225,6 +250,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceGetRowsHandler.ServeHTTP(w, r)
 		case ViewServiceListIndexedKeysProcedure:
 			viewServiceListIndexedKeysHandler.ServeHTTP(w, r)
+		case ViewServiceListExpiredCandidatesProcedure:
+			viewServiceListExpiredCandidatesHandler.ServeHTTP(w, r)
 		case ViewServiceGetDigestProcedure:
 			viewServiceGetDigestHandler.ServeHTTP(w, r)
 		case ViewServiceGetViewStatusProcedure:
@@ -252,6 +279,10 @@ func (UnimplementedViewServiceHandler) GetRows(context.Context, *connect.Request
 
 func (UnimplementedViewServiceHandler) ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListIndexedKeys is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) ListExpiredCandidates(context.Context, *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListExpiredCandidates is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) GetDigest(context.Context, *connect.Request[api.GetDigestRequest]) (*connect.Response[api.GetDigestResponse], error) {

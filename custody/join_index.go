@@ -1,0 +1,215 @@
+package custody
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+const (
+	// maxJoinCount bounds the joinIndexes of one shard.
+	maxJoinCount = 64
+	// maxAbsentCount bounds the absentKeys of all members of a joinIndex, at about 150 MB.
+	maxAbsentCount = 4 << 20
+)
+
+// joinIndex has, for several shards of one view, the expired rows of the needed keys: those with a row in any of the
+// shards, and their ancestors. It is exact for each needed key that is neither in uncheckedKeys nor being checked.
+// The shards' changes only mark keys; refreshKeys reads histories. It is part of no snapshot or digest.
+//
+// The lock order is refreshLock, the frozen shards, joinListMutex, mutex.
+type joinIndex struct {
+	view *view.View
+	// members is in ascending order of shard.
+	members []*joinMember
+	// refreshLock admits one refresh at a time, and guards each member's listedPosition.
+	refreshLock *semaphore.Weighted
+
+	// mutex guards the fields below, and the members' maps.
+	mutex sync.Mutex
+	// uncheckedKeys maps a normalized key to true if its histories must be read, or to false if it may only be no longer needed.
+	uncheckedKeys map[string]bool
+	// shipments is indexed by hashKey. Their facts are those of all events in the shards where they have an expired row.
+	shipments map[entry.KeyHash]*completeShipment
+	// shipmentsByRow has each of shipments under the key hashes of its rows in those shards.
+	shipmentsByRow map[entry.KeyHash]*completeShipment
+	terms          view.TermIndex
+	// concurrentChanges is not nil while a refresh reads histories. It maps each key hash that has got a row or an erasure meanwhile to true for the latter.
+	concurrentChanges map[entry.KeyHash]bool
+	traversals        []*joinTraversal
+	// failure is the error of the last round of a refresh, unless its context had ended.
+	failure error
+}
+
+// joinMember is one shard of a joinIndex.
+type joinMember struct {
+	join    *joinIndex
+	shard   entry.ShardName
+	shardID entry.Hash
+	index   *index
+	// The rows that were created after listedPosition and up to startPosition are still to be added to uncheckedKeys.
+	listedPosition, startPosition uint64
+	// absentKeys has hashes of needed keys that have no row in the shard, in memory or expired, under any spelling.
+	absentKeys map[entry.KeyHash]struct{}
+}
+
+func (m *joinMember) hashKey(key string) entry.KeyHash { return entry.HashKey(m.shardID, []byte(key)) }
+
+func (j *joinIndex) hashKey(key string) entry.KeyHash { return j.members[0].hashKey(key) }
+
+// joinListMutex orders the changes of all joinMemberships.
+var joinListMutex sync.Mutex
+
+// joinMemberships lists the joinIndexes of one index, and passes its changes to them.
+type joinMemberships struct{ members atomic.Pointer[[]*joinMember] }
+
+func (l *joinMemberships) listMembers() []*joinMember {
+	if members := l.members.Load(); members != nil {
+		return *members
+	}
+	return nil
+}
+
+func (l *joinMemberships) visitLocked(visit func(*joinMember)) {
+	for _, member := range l.listMembers() {
+		member.join.mutex.Lock()
+		visit(member)
+		member.join.mutex.Unlock()
+	}
+}
+
+// isAbsent reports whether a normalized key is known to have no row, in memory or expired. The shard must be frozen.
+func (l *joinMemberships) isAbsent(key string) (isAbsent bool) {
+	l.visitLocked(func(m *joinMember) {
+		_, found := m.absentKeys[m.hashKey(key)]
+		isAbsent = isAbsent || found
+	})
+	return isAbsent
+}
+
+// recordCreation handles a new row, which may have no key.
+func (l *joinMemberships) recordCreation(keyHash entry.KeyHash) {
+	l.visitLocked(func(m *joinMember) { m.removeAbsence(keyHash, false) })
+}
+
+func (m *joinMember) removeAbsence(keyHash entry.KeyHash, isErased bool) {
+	if delete(m.absentKeys, keyHash); m.join.concurrentChanges != nil {
+		m.join.concurrentChanges[keyHash] = m.join.concurrentChanges[keyHash] || isErased
+	}
+}
+
+// recordChange handles a row that has gained its key or a parent, or with isRemoval has lost its key and oldFacts.
+func (l *joinMemberships) recordChange(spelling []byte, isRemoval bool, oldFacts factList) {
+	var overflowed []*joinIndex
+	l.visitLocked(func(m *joinMember) {
+		key := epcis.NormalizeIdentifier(string(spelling))
+		if key != string(spelling) {
+			m.removeAbsence(m.hashKey(key), false)
+		}
+		if m.join.uncheckedKeys[key] = true; isRemoval {
+			m.join.recordLostFacts(key, oldFacts)
+		}
+		if len(m.join.uncheckedKeys) > maxDirtyCount {
+			overflowed = append(overflowed, m.join)
+		}
+	})
+	for _, join := range overflowed {
+		join.detachMembers()
+	}
+}
+
+func (l *joinMemberships) recordErasure(keyHash entry.KeyHash) {
+	l.visitLocked(func(m *joinMember) {
+		m.removeAbsence(keyHash, true)
+		if shipment := m.join.shipmentsByRow[keyHash]; shipment != nil {
+			m.join.removeShipment(shipment)
+			m.join.uncheckedKeys[shipment.key] = true
+			m.join.recordLostFacts(shipment.key, shipment.facts)
+		}
+	})
+}
+
+// recordLostFacts handles facts of key that no index has until the next refresh.
+func (j *joinIndex) recordLostFacts(key string, facts factList) {
+	j.markParents(facts)
+	for _, traversal := range j.traversals {
+		if len(facts) != 0 {
+			traversal.movedKeys = append(traversal.movedKeys, key)
+		}
+	}
+}
+
+// markParents marks the parents in facts, which may have lost their last child.
+func (j *joinIndex) markParents(facts factList) {
+	for _, parent := range facts.listParents() {
+		if _, found := j.uncheckedKeys[parent]; !found {
+			j.uncheckedKeys[parent] = false
+		}
+	}
+}
+
+// listParents includes those of withdrawn packings, which a read at an earlier position needs.
+func (l factList) listParents() (parents []string) {
+	for f := range l.visitFacts {
+		if f.startsLink() || f.getKind() == withdrawal && len(f.getValue()) != 0 {
+			parents = append(parents, string(f.getValue()))
+		}
+	}
+	return parents
+}
+
+// addShipment takes a shipment whose keyHashes are its hashKey and then those of its rows.
+func (j *joinIndex) addShipment(shipment *completeShipment) {
+	j.shipments[shipment.keyHashes[0]] = shipment
+	for _, keyHash := range shipment.keyHashes[1:] {
+		j.shipmentsByRow[keyHash] = shipment
+	}
+	visitJoinTerms(shipment, j.terms.AddKey)
+}
+
+func (j *joinIndex) removeShipment(shipment *completeShipment) {
+	delete(j.shipments, shipment.keyHashes[0])
+	for _, keyHash := range shipment.keyHashes[1:] {
+		delete(j.shipmentsByRow, keyHash)
+	}
+	visitJoinTerms(shipment, j.terms.RemoveKey)
+}
+
+func visitJoinTerms(shipment *completeShipment, visit func(term []byte, keyHash entry.KeyHash)) {
+	shipment.visitTerms(visit)
+	for f := range shipment.facts.listFacts(withdrawal) {
+		if visit([]byte(withdrawalTerm), shipment.keyHashes[0]); len(f.getValue()) != 0 {
+			visit(slices.Concat([]byte(parentPrefix), f.getValue()), shipment.keyHashes[0])
+		}
+	}
+}
+
+// detachMembers discards the index. The next query builds another.
+func (j *joinIndex) detachMembers() {
+	joinListMutex.Lock()
+	defer joinListMutex.Unlock()
+	for _, member := range j.members {
+		joins := &member.index.joins
+		joins.members.Store(new(slices.DeleteFunc(slices.Clone(joins.listMembers()), func(other *joinMember) bool { return other == member })))
+	}
+}
+
+// isNeeded reports whether a normalized key has a row or a child in any of the frozen shards.
+func (j *joinIndex) isNeeded(reader *view.Reader, key string) bool {
+	return slices.ContainsFunc(j.members, func(m *joinMember) bool {
+		return len(reader.Get(m.shard, []byte(key)).Key) != 0 || hasTerm(&m.index.TermIndex, aliasPrefix+key) || hasTerm(&m.index.TermIndex, parentPrefix+key)
+	}) || hasTerm(&j.terms, parentPrefix+key)
+}
+
+func hasTerm(terms *view.TermIndex, term string) bool {
+	for range terms.ListKeyHashes(term) {
+		return true
+	}
+	return false
+}
