@@ -2,9 +2,12 @@ package custody
 
 import (
 	"bytes"
+	"context"
 	"sync"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // maxHistoryCacheBytes bounds the states in the historyCache of one shard.
@@ -59,6 +62,25 @@ func (m *cacheMiss) addState(completeState []byte) bool {
 	}
 	c.states[m.keyHash] = cachedState{m.rowState, bytes.Clone(completeState)}
 	return true
+}
+
+// backgroundReadTimeout bounds cacheHistoriesForRetry.
+const backgroundReadTimeout = 10 * time.Minute
+
+// cacheHistoriesForRetry reads in the background the histories that exceeded a query's deadline, one batch of a shard at a time.
+func cacheHistoriesForRetry(v *view.View, shard entry.ShardName, spellings []string, position uint64, misses map[string]*cacheMiss) {
+	v.StartTask("custody.histories/"+string(shard), func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, backgroundReadTimeout)
+		defer cancel()
+		reducers, err := view.ReadHistories(ctx, v, shard, spellings, position, func() *historyReducer { return &historyReducer{keepsAllFacts: true} })
+		if err != nil {
+			// The retry gets the error from its own read.
+			return
+		}
+		for spelling, reducer := range reducers {
+			misses[spelling].addState(reducer.encodeState())
+		}
+	})
 }
 
 func (c *historyCache) recordErasure(keyHash entry.KeyHash) {

@@ -88,6 +88,6 @@ func TestRetriedHoldingsFinishDespiteSlowHistoryOfReusedContainer(t *testing.T) 
 		for callCount := 0; err != nil && callCount < 100; callCount++ {
 			_, err = ListHoldings(t.Context(), v, viewtest.Shard, "carrier", 0, 10)
 		}
-		testutil.ExpectFailure(t, "read the histories of 1 keys", err)
+		testutil.RequireNoError(t, err)
 	})
 }

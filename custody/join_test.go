@@ -66,7 +66,7 @@ func expireKeys(log *logtest.Log, keys ...string) {
 // getHolders returns the holder of each of modelKeys in a new view, which has no index of expired rows.
 func (s joinedShards) getHolders(ctx context.Context) map[string]string {
 	v, holders := s.openView(), map[string]string{}
-	defer v.Close()
+	defer func() { _ = v.Close() }()
 	for _, key := range modelKeys {
 		if shipment := testutil.Must(s.newReader(viewSource{v}).GetShipment(ctx, key)); shipment != nil {
 			holders[key] = shipment.Holder
@@ -96,7 +96,7 @@ func TestHoldingsOfJoinedShardsMatchTheirHistories(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shards, m := newJoinedShards(t), &custodyMachine{hasRelations: true}
 		v := shards.openView()
-		defer v.Close()
+		defer func() { _ = v.Close() }()
 		var erasures []func()
 		for range 8 {
 			log, o := shards[rapid.IntRange(0, len(shards)-1).Draw(t, "shard")].Log, m.drawOccurrence(t)
@@ -150,7 +150,7 @@ func TestQueriesOfJoinedShardsSearchOnlyForNewKeys(t *testing.T) {
 		source.Log.Admin.AppendEvent("loaded", modelKeys[index], `{"holder":"carrier"}`)
 	}
 	v := shards.openView()
-	defer v.Close()
+	defer func() { _ = v.Close() }()
 	for callIndex := range 2 {
 		holdings := testutil.Must(shards.newReader(viewSource{v}).ListHoldings(t.Context(), "carrier", "", 0))
 		shipment := testutil.Must(shards.newReader(viewSource{v}).GetShipment(t.Context(), modelKeys[0]))
@@ -173,7 +173,7 @@ func TestJoinIndexDropsErasedAndUnneededKeys(t *testing.T) {
 	}
 	expireKeys(shards[0].Log)
 	v := shards.openView()
-	defer v.Close()
+	defer func() { _ = v.Close() }()
 	requireCandidates := func(expected ...string) *joinIndex {
 		t.Helper()
 		candidates := testutil.Must(ListExpiredCandidates(t.Context(), v, shards.publishEntries(), "carrier"))

@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -238,6 +239,9 @@ func (s *rowSet) readHistories(ctx context.Context, v *view.View, frozenPosition
 		if err != nil && ctx.Err() != nil && hasProgress && !hasLostProgress {
 			return ErrIndexIncomplete
 		} else if err != nil {
+			if isCached(spellings[0]) && errors.Is(errors.Join(err, ctx.Err()), context.DeadlineExceeded) {
+				cacheHistoriesForRetry(v, s.shard, spellings, position, s.cacheMisses)
+			}
 			return err
 		}
 		for spelling, reducer := range reducers {

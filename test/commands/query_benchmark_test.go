@@ -183,7 +183,7 @@ func BenchmarkQueriesDuringErasure(b *testing.B) {
 				testutil.RequireNoError(b, operator.CompactShard(b.Context(), q.Client, shard, position, nil))
 			})
 			replayed := testutil.Must(view.Open(b.Context(), q.Client, custody.NewDefinition(), []entry.ShardName{shard}, view.Options{Logger: slog.New(slog.DiscardHandler), IgnoreSnapshots: true, ReadTimeout: benchmarkTimeout}))
-			defer replayed.Close()
+			defer func() { _ = replayed.Close() }()
 			expected := testutil.Must(replayed.ComputeDigest(b.Context(), shard, 0)).StateDigest
 			if actual := harness.DecodeLine[struct {
 				StateDigest entry.Hash `json:"state_digest"`
@@ -233,6 +233,9 @@ func (q queryBenchmark) measureUnderLoad(phase string, run func()) {
 		printDurations(phase+": "+name, durations)
 	}
 	group.Go(func() { sampleCalls("holdings", 200*time.Millisecond, func() { q.listHoldings(0, shard) }) })
+	group.Go(func() {
+		sampleCalls("receipt", 10*time.Millisecond, func() { testutil.Must(probe.Append(q.b.Context(), entry.NewEvent("scanned", []byte("probe"), nil))) })
+	})
 	group.Go(func() {
 		sampleCalls("visible", 5*time.Millisecond, func() {
 			key := formatSSCC(benchmarkRowCount - 1)

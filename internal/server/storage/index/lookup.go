@@ -101,9 +101,14 @@ func (x *Index) Visit(table Table, terms []Term, from, to uint64, visit func(Pos
 		}
 		var matches []Posting
 		lowest, highest := terms[0].High, terms[len(terms)-1].High
+		// The hashes of many keys span the whole range, so one bit of each spares most binary searches.
+		var filter [1024]uint64
+		for _, term := range terms {
+			filter[term.High>>6%1024] |= 1 << (term.High % 64)
+		}
 		for _, chunk := range view.postings {
 			for _, posting := range chunk {
-				if posting.High-lowest > highest-lowest || posting.Position < from || posting.Position > to {
+				if posting.High-lowest > highest-lowest || filter[posting.High>>6%1024]&(1<<(posting.High%64)) == 0 || posting.Position < from || posting.Position > to {
 					continue
 				}
 				if _, found := slices.BinarySearchFunc(terms, posting.Term, Term.Compare); found {
