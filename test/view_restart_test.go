@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,10 +16,22 @@ func listSavedStates(process *devcluster.Process) []string {
 	return testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "*", "*.state")))
 }
 
+// listSharedRows returns the view's directories in shared memory.
+func listSharedRows(process *devcluster.Process) (directories []string) {
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "*", "*.rows"))) {
+		directories = append(directories, string(testutil.Must(os.ReadFile(path))))
+	}
+	return directories
+}
+
+func hasSharedMarker(t *testing.T, process *devcluster.Process) bool {
+	return slices.ContainsFunc(listSharedRows(process), func(directory string) bool { return containsMarker(t, directory) })
+}
+
 // killAndDeleteSavedState makes the view's next start use a snapshot.
 func (c viewCluster) killAndDeleteSavedState(process *devcluster.Process) {
 	process.Kill()
-	for _, directory := range listSavedStates(process) {
+	for _, directory := range append(listSavedStates(process), listSharedRows(process)...) {
 		testutil.RequireNoError(c.t, os.RemoveAll(directory))
 	}
 }
@@ -39,15 +52,15 @@ func TestViewResumesFromItsOwnSavedStateAfterAStopOrAKill(t *testing.T) {
 	restarted.Stop()
 	requireStart("saved state loaded", 1)
 
-	if restarted.Kill(); !containsMarker(t, restarted.DataDirectory) {
+	if restarted.Kill(); !containsMarker(t, restarted.DataDirectory) || !hasSharedMarker(t, restarted) {
 		t.Fatal("the saved state does not hold the markers before the erasure")
 	}
 	c.MustRun("", "erase", "nl/rtm", "--position", position)
 	c.MustRun("", "erase", "nl/rtm", "--key", "marker-key")
 	c.MustRun("", "compact", "nl/rtm")
-	requireStart("saved state loaded", 2)
+	requireStart("rows attached", 1)
 	for _, process := range c.Views {
-		harness.WaitUntil(t, "the saved state holds no marker", func() bool { return !containsMarker(t, process.DataDirectory) })
+		harness.WaitUntil(t, "the saved state holds no marker", func() bool { return !containsMarker(t, process.DataDirectory) && !hasSharedMarker(t, process) })
 	}
 
 	// Another view's state is intact, but has not been verified with this view's key.

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
 const cacheLockName = "lock"
@@ -53,13 +54,16 @@ func (v *View) openCaches() error {
 	}
 	retained := map[string]bool{cacheLockName: true}
 	for _, shard := range v.shards.Load().byName {
-		retained[shard.id.String()], retained[shard.getSavedStateName()] = true, true
+		retained[shard.id.String()], retained[shard.getSavedStateName()], retained[shard.getRowReferenceName()] = true, true, true
 		err = errors.Join(err, shard.openCache())
 	}
 	// No tombstone would reach the chunks of a shard that the view no longer follows.
 	if err = errors.Join(err, removeOtherFiles(root, retained)); err != nil {
 		lock.Close()
 		return fmt.Errorf("prepare cache directory: %w", err)
+	}
+	if err := rowfile.RemoveOrphans(v.options.SharedMemoryDirectory); err != nil {
+		v.options.Logger.Error("the rows of a deleted cache directory remain in shared memory; delete them", "error", err)
 	}
 	v.unlockCache = lock.Close
 	return nil
@@ -70,7 +74,9 @@ func (v *View) getChunkDirectory() string {
 }
 
 func (s *shardView) openCache() error {
-	s.openSavedState()
+	if err := s.openSavedState(); err != nil {
+		return err
+	}
 	s.cache = &chunkCache{directory: filepath.Join(s.view.getChunkDirectory(), s.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
 	return fileutil.CreateDirectory(s.cache.directory)
 }

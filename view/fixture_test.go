@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -93,6 +94,9 @@ func (f *fixture) openView(source viewsource.Source, options Options) *testView 
 	f.t.Helper()
 	opened := &testView{fixture: f}
 	options.Logger, options.ReadTimeout = slog.New(slog.DiscardHandler), testTimeout
+	if options.CacheDirectory != "" && options.SharedMemoryDirectory == "" {
+		options.SharedMemoryDirectory = filepath.Dir(options.CacheDirectory)
+	}
 	options.OnAlarm = func(_ entry.ShardName, alarm *entry.Error) {
 		opened.mutex.Lock()
 		defer opened.mutex.Unlock()

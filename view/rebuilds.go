@@ -68,6 +68,7 @@ func (t *table) startRebuild(ctx context.Context, step *rowRebuild) {
 		q.ctx, q.cancel = context.WithCancel(ctx)
 		q.rows, q.citing = map[entry.KeyHash]*pendingRow{}, map[uint64][]*pendingRow{}
 	}
+	step.expected.NeedsRebuild = true
 	t.store.StageRow(&step.expected, 0)
 	step.expected.Key, step.expected.State = nil, nil
 	step.targets, step.stubs = slices.Clone(step.targets), &stubTracker{}

@@ -49,6 +49,7 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) 
 	discardRows := func() {
 		preload.loaded = nil
 		s.resetState()
+		s.createRowFile()
 	}
 	s.requestRecentSnapshot(ctx, start, head, 0, preload)
 	for failed := []*snapshotOffer(nil); ; {

@@ -416,7 +416,7 @@ func TestChunksOfAnEarlierProcessAreNotRelayedBeforeTheHead(t *testing.T) {
 		earlier.computeDigestAtHead()
 		testutil.RequireNoError(t, earlier.Close())
 		closed := earlier.shards.Load().byName[f.Log.Name]
-		closed.deleteSavedState()
+		closed.deleteKeptRows()
 		chunkHash := slices.Collect(maps.Keys(closed.cache.filters))[0]
 
 		source := &heldStreamSource{Source: f.Source, released: make(chan struct{})}

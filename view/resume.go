@@ -10,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -24,16 +25,24 @@ type savedHeader struct {
 	LastCheckpoint uint64     `json:"last_checkpoint"`
 	// RowCount is approximate.
 	RowCount uint64 `json:"row_count"`
-	// Verifier is the verifier's state at Position, and EarlierVerifier one before it, or nil for the genesis.
+	// Verifier is the verifier's state at or before Position, and EarlierVerifier one before Position. Each is nil for the genesis.
 	Verifier        []byte `json:"verifier"`
 	EarlierVerifier []byte `json:"earlier_verifier"`
 	// Attestations are those of the snapshot that the rows derive from, if any.
 	Attestations []entry.Record `json:"attestations"`
 }
 
+func (h *savedHeader) setPosition(p tablePosition, expiredThrough int64) {
+	h.Position, h.ChainHash, h.EventCount, h.LastCheckpoint, h.ExpiredThrough = p.position, p.chainHash, p.eventCount, p.lastCheckpoint, expiredThrough
+}
+
+func (h *savedHeader) getPosition() tablePosition {
+	return tablePosition{position: h.Position, eventCount: h.EventCount, chainHash: h.ChainHash, lastCheckpoint: h.LastCheckpoint, lastErasure: h.Position}
+}
+
 // startState is what a start has loaded into the table.
 type startState struct {
-	// saved is nil unless the rows are the view's saved state.
+	// saved is nil unless the rows are the view's own: attached, or else its saved state.
 	saved *savedHeader
 	// offer is the snapshot that the rows derive from, or nil.
 	offer *snapshotOffer
@@ -48,36 +57,58 @@ type stateRefusal struct{ error }
 
 func (s *shardView) getSavedStateName() string { return s.id.String() + ".state" }
 
-func (s *shardView) openSavedState() {
+func (s *shardView) getRowReferenceName() string { return s.id.String() + ".rows" }
+
+func (s *shardView) openSavedState() error {
 	definition := &s.view.definition
 	secret := s.source.DeriveSecret(fmt.Sprintf("saved state of view %s version %d in shard %s", definition.Name, definition.Version, s.id))
 	s.savedState = savedstate.New(filepath.Join(s.view.getChunkDirectory(), s.getSavedStateName()), secret)
+	path, err := filepath.Abs(filepath.Join(s.view.getChunkDirectory(), s.getRowReferenceName()))
+	s.rowLocation = rowfile.Location{Root: s.view.options.SharedMemoryDirectory, ReferencePath: path, Secret: secret}
+	return err
+}
+
+// deleteKeptRows deletes the rows in shared memory and the saved state.
+func (s *shardView) deleteKeptRows() {
+	if s.savedState != nil {
+		s.deleteSavedState()
+		s.deleteSharedRows()
+	}
+}
+
+func (s *shardView) deleteSharedRows() {
+	if err := s.rowLocation.Remove(); err != nil {
+		s.logger.Error("the rows, which may hold erased content, remain in shared memory; delete them", "error", err)
+	}
 }
 
 func (s *shardView) deleteSavedState() {
-	if s.savedState == nil {
-		return
-	}
 	s.savedPosition.Store(0)
 	if err := s.savedState.Delete(); err != nil {
 		s.logger.Error("the saved state, which may hold erased content, remains in the cache directory; delete it", "error", err)
 	}
 }
 
-// loadStartState loads the saved state, or else the best snapshot.
+// loadStartState attaches to the rows in shared memory, or else loads the saved state, or else the best snapshot.
 func (s *shardView) loadStartState(ctx context.Context, start *startState) (err error) {
 	if s.savedState != nil && !s.view.options.IgnoreSnapshots {
-		err = s.loadSavedState(ctx, start)
-		if refusal, isRefusal := errors.AsType[stateRefusal](err); isRefusal && ctx.Err() == nil {
-			s.logger.Warn("saved state refused", "reason", refusal.error)
-			s.resetState()
-		} else if start.saved != nil || err != nil {
-			return err
+		for _, loadOwnRows := range []func(context.Context, *startState) error{s.attachSharedRows, s.loadSavedState} {
+			err = loadOwnRows(ctx, start)
+			if refusal, isRefusal := errors.AsType[stateRefusal](err); isRefusal && ctx.Err() == nil {
+				s.logger.Warn("saved state refused", "reason", refusal.error)
+				s.resetState()
+				start.saved, start.offer, start.streamOptions = nil, nil, viewsource.StreamOptions{}
+			} else if err != nil {
+				return err
+			} else if start.saved != nil {
+				// This start does not see the tombstones since the cached chunks' checkpoint.
+				return s.cache.retainChunks(nil)
+			}
 		}
 	}
 	// A snapshot skips tombstones.
-	s.deleteSavedState()
-	start.saved = nil
+	s.deleteKeptRows()
+	s.createRowFile()
 	start.offer, start.streamOptions, err = s.restoreBestSnapshot(ctx, start)
 	return err
 }
@@ -93,6 +124,21 @@ func (s *shardView) loadSavedState(ctx context.Context, start *startState) error
 	if err := json.Unmarshal(encoded, &start.saved); err != nil {
 		return stateRefusal{err}
 	}
+	if err := s.prepareResume(ctx, start); err != nil {
+		return err
+	}
+	s.createRowFile()
+	if err := s.savedState.LoadRows(ctx, s.table.loadRows); err != nil {
+		return stateRefusal{err}
+	}
+	s.table.commitPosition(start.saved.getPosition(), start.saved.ExpiredThrough)
+	s.savedPosition.Store(start.saved.Position)
+	s.logger.Info("saved state loaded", "position", start.saved.Position, "row_count", s.table.store.GetUsage().RowCount)
+	return nil
+}
+
+// prepareResume checks start.saved against the shard, and opens the stream.
+func (s *shardView) prepareResume(ctx context.Context, start *startState) error {
 	head, err := s.source.GetHeadPosition(ctx)
 	if err == nil && head < start.saved.Position {
 		// The head of a lagging replica does not show where the shard ends.
@@ -114,14 +160,7 @@ func (s *shardView) loadSavedState(ctx context.Context, start *startState) error
 		}
 	})
 	start.stream.openAhead(ctx, start.streamOptions, start.saved.RowCount)
-	if err := s.savedState.LoadRows(ctx, s.table.loadRows); err != nil {
-		return stateRefusal{err}
-	}
-	s.table.commitLoad(start.saved.Position, start.saved.EventCount, start.saved.ExpiredThrough)
-	s.savedPosition.Store(start.saved.Position)
-	s.logger.Info("saved state loaded", "position", start.saved.Position, "row_count", s.table.store.GetUsage().RowCount)
-	// This start does not see the tombstones since the cached chunks' checkpoint.
-	return s.cache.retainChunks(nil)
+	return nil
 }
 
 func (start *startState) decodeSavedHeader(head uint64) (err error) {

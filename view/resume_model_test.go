@@ -35,9 +35,10 @@ type markedEvent struct {
 // restartModel runs one view with a cache directory through random changes, stops and kills.
 type restartModel struct {
 	*fixture
-	t       *testing.T
-	random  *rand.Rand
-	options Options
+	t               *testing.T
+	random          *rand.Rand
+	options         Options
+	hasSharedMemory bool
 	// view is nil while it is stopped.
 	view      *testView
 	attesters []*testView
@@ -130,7 +131,10 @@ func (m *restartModel) startView() {
 
 func (m *restartModel) stopView() {
 	stopped := m.view
-	if m.view = nil; m.random.IntN(2) == 0 {
+	if m.view = nil; m.hasSharedMemory {
+		m.stopSharedView(stopped)
+		return
+	} else if m.random.IntN(2) == 0 {
 		m.options = copyAfterKill(m.t, m.options)
 		testutil.RequireNoError(m.t, stopped.Close())
 		testutil.RequireNoError(m.t, os.RemoveAll(stopped.options.CacheDirectory))
@@ -144,9 +148,27 @@ func (m *restartModel) stopView() {
 	m.requireNoErasedMarker()
 }
 
+// stopSharedView closes or kills the view, and sometimes reboots its machine.
+func (m *restartModel) stopSharedView(stopped *testView) {
+	if m.random.IntN(4) == 0 {
+		testutil.RequireNoError(m.t, stopped.Close())
+	} else {
+		stopped.killProcess(m.t)
+	}
+	if m.random.IntN(4) == 0 {
+		stopped.shards.Load().byName[testShard].deleteSharedRows()
+	}
+}
+
 func (m *restartModel) requireNoErasedMarker() {
 	synctest.Wait()
-	testutil.RequireNoError(m.t, filepath.WalkDir(m.options.CacheDirectory, func(path string, file fs.DirEntry, err error) error {
+	if m.requireNoErasedMarkerIn(m.options.CacheDirectory); m.hasSharedMemory {
+		m.requireNoErasedMarkerIn(m.options.SharedMemoryDirectory)
+	}
+}
+
+func (m *restartModel) requireNoErasedMarkerIn(directory string) {
+	testutil.RequireNoError(m.t, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() {
 			return err
 		}
@@ -191,7 +213,7 @@ func TestRepeatedlyRestartedViewEqualsAReplayAndKeepsNoErasedContent(t *testing.
 				synctest.Test(t, func(t *testing.T) {
 					m := &restartModel{
 						fixture: newFixture(t), t: t, random: rand.New(rand.NewPCG(uint64(seed), uint64(size.paddingBytes))),
-						options: Options{CacheDirectory: t.TempDir()}, bucketCounts: map[uint16]bool{},
+						options: newPrivateOptions(t), bucketCounts: map[uint16]bool{},
 					}
 					m.definition.Reduce, m.definition.NewIndex = newPaddedReduce(size.paddingBytes), nil
 					m.attesters = m.openAttesters()
@@ -207,5 +229,23 @@ func TestRepeatedlyRestartedViewEqualsAReplayAndKeepsNoErasedContent(t *testing.
 				})
 			})
 		}
+	}
+}
+
+func TestRepeatedlyAttachedViewEqualsAReplayAndKeepsNoErasedContent(t *testing.T) {
+	const cycleCount = 9
+	for seed, paddingBytes := range []int{100, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &restartModel{fixture: newFixture(t), t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), options: newSharedOptions(t), hasSharedMemory: true}
+			m.definition.Reduce, m.definition.NewIndex = newPaddedReduce(paddingBytes), nil
+			m.attesters = m.openAttesters()
+			m.appendEvents()
+			for range cycleCount {
+				m.runCycle()
+			}
+			if m.startView(); m.resumeCount < cycleCount*2/3 {
+				t.Errorf("seed %d resumed %d times in %d cycles, expected two thirds", seed, m.resumeCount, cycleCount)
+			}
+		})
 	}
 }

@@ -45,7 +45,7 @@ func countSavedBytes(t *testing.T, cacheDirectory string) (byteCount int) {
 	return byteCount
 }
 
-// copyAfterKill returns the options of a view on what a kill would now leave of the cache directory.
+// copyAfterKill returns the options of a view on what a kill would now leave of the cache directory. As after a reboot, it has no shared rows.
 func copyAfterKill(t *testing.T, options Options) Options {
 	t.Helper()
 	synctest.Wait()
@@ -66,7 +66,7 @@ func (f *fixture) saveAtHead(source viewsource.Source, options Options) uint64 {
 // closeAndDeleteSavedState makes the next start use a snapshot.
 func (v *testView) closeAndDeleteSavedState() {
 	testutil.RequireNoError(v.fixture.t, v.Close())
-	v.shards.Load().byName[testShard].deleteSavedState()
+	v.shards.Load().byName[testShard].deleteKeptRows()
 }
 
 // requireStart checks that a view resumes from expectedPosition, or 0 for a cold start, and equals a replay.
@@ -376,7 +376,7 @@ func TestViewServesAlthoughItsStateCannotBeSaved(t *testing.T) {
 
 func TestBusyViewSavesOnlyOnCloseAndAQuietOneOnceItsBudgetAllows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
+		f, options := newFixture(t), newPrivateOptions(t)
 		const keyCount = DefaultSaveBytesPerSecond / bytesPerChange * 11 / 10
 		padding := make([]byte, 2*smallSaveBytes/keyCount)
 		f.definition.NewIndex, f.definition.Reduce = nil, func(state []byte, event *Event) ([]byte, error) {

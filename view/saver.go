@@ -51,7 +51,8 @@ var errNotSaved = errors.New("the table reached no state that can be saved")
 
 var errOverBudget = fmt.Errorf("%w within the budget", errNotSaved)
 
-// stateSaver writes the changes of one start of a shard to its saved state. A nil *stateSaver does nothing.
+// stateSaver writes the changes of one start of a shard to its saved state, which outlasts a reboot, and keeps
+// a recent verifier with the rows in shared memory. A nil *stateSaver does nothing.
 //
 // A save writes the changed rows while the tail continues, then those that have changed meanwhile,
 // and so on. It borrows the table only for the last few, which makes the state exact at one position.
@@ -62,6 +63,10 @@ type stateSaver struct {
 	log    changeLog
 	// header is that of the last save or kept verifier. The table's writer owns it.
 	header savedHeader
+	// verifierPosition is that of header.Verifier, or 0 if this start has not encoded it.
+	verifierPosition uint64
+	// headerWrite runs beside the table's writer, which owns it.
+	headerWrite sync.WaitGroup
 
 	// lacksRows is set while the store may lack rows that no changeSet lists.
 	lacksRows bool
@@ -82,7 +87,7 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 	if s.savedState == nil || s.view.options.IgnoreSnapshots {
 		return nil
 	}
-	saver := &stateSaver{shard: s, stream: stream, store: s.savedState, lacksRows: start.saved == nil, log: changeLog{changed: wait.NewSignal()}}
+	saver := &stateSaver{shard: s, stream: stream, store: s.savedState, lacksRows: start.saved == nil || s.savedPosition.Load() != start.saved.Position, log: changeLog{changed: wait.NewSignal()}}
 	if start.saved != nil {
 		saver.header = *start.saved
 	} else if start.offer != nil {
@@ -93,6 +98,8 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 	}
 	saver.budget = newSaveBudget(s.view.options.SaveBytesPerSecond)
 	s.table.changes = &saver.log
+	saver.shareHeader()
+	saver.headerWrite.Wait()
 	saver.startSaves()
 	return saver
 }
@@ -125,7 +132,7 @@ func (a *stateSaver) discardState() {
 
 // keepReplayedVerifier is called between batches, so that each save has a recent earlier verifier.
 func (a *stateSaver) keepReplayedVerifier() {
-	if a != nil && (a.header.Verifier == nil || a.shard.table.position >= a.header.Position+replayedPerVerifier) {
+	if a != nil && (a.header.Verifier == nil || a.shard.table.position >= a.verifierPosition+replayedPerVerifier) {
 		a.updateHeader()
 	}
 }
@@ -136,31 +143,65 @@ func (a *stateSaver) updateHeader() (isUpdated bool) {
 	a.stream.InspectVerifier(func(state *verifier.Verifier) {
 		if isUpdated = state.GetPosition() == table.position; isUpdated {
 			if table.position != header.Position {
-				header.EarlierVerifier, header.Verifier = header.Verifier, state.EncodeState()
+				header.EarlierVerifier = header.Verifier
 			}
-			header.Position, header.ChainHash, header.LastCheckpoint = table.position, state.GetChainHash(), state.GetLastCheckpointPosition()
-			header.EventCount, header.ExpiredThrough = table.eventCount, table.expiredThrough
+			if table.position != a.verifierPosition {
+				header.Verifier = state.EncodeState()
+			}
+			a.verifierPosition = table.position
+			header.setPosition(table.tablePosition, table.expiredThrough)
 		}
 	})
+	if isUpdated {
+		a.shareHeader()
+	}
 	return isUpdated
 }
 
-// stopSaver is called by the shard's goroutine with the error that ends its start. It saves a view
-// that is closed between two batches, and deletes the state of one that has failed, unless by an outage.
+// shareHeader starts writing the header to shared memory.
+func (a *stateSaver) shareHeader() {
+	file, header := a.shard.table.store.GetFile(), a.header
+	if !file.IsShared() {
+		return
+	}
+	a.headerWrite.Wait()
+	a.headerWrite.Go(func() {
+		encoded, err := json.Marshal(header)
+		if err == nil {
+			err = file.WriteAttachment(encoded)
+		}
+		if err != nil {
+			a.shard.reportPrivateRows(errors.Join(err, file.Remove()))
+		}
+	})
+}
+
+// stopSaver is called by the shard's goroutine with the error that ends its start. It deletes the
+// rows of a view that has failed, unless by an outage. One that is closed between two batches leaves them in
+// shared memory, unless they are few or are not there: then it saves them.
 func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	if a == nil {
 		return
 	}
 	defer a.abort()
-	if _, isBetweenBatches := errors.AsType[finalError](cause); isBetweenBatches && ctx.Err() != nil {
+	rows := a.shard.table.store
+	_, isBetweenBatches := errors.AsType[finalError](cause)
+	needsSave := isBetweenBatches && ctx.Err() != nil && (!rows.GetFile().IsShared() || rows.GetUsage().MemoryBytes <= smallSaveBytes)
+	if needsSave {
 		a.stop()
 		a.shard.table.writer.lendTable(a.group.Wait)
 	} else {
 		a.abort()
 		a.group.Wait()
 	}
+	if isBetweenBatches && ctx.Err() != nil && !needsSave {
+		a.updateHeader()
+	}
+	a.headerWrite.Wait()
 	if a.shard.table.changes = nil; ctx.Err() == nil && !isOutage(cause) {
-		a.shard.deleteSavedState()
+		a.shard.deleteKeptRows()
+	} else if needsSave {
+		a.shard.deleteSharedRows()
 	}
 }
 

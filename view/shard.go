@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
@@ -36,6 +37,8 @@ type shardView struct {
 	relayed *relay.RelayedShard // nil without a Listener
 	// savedState is nil without a CacheDirectory.
 	savedState *savedstate.Store
+	// rowLocation is set together with savedState.
+	rowLocation rowfile.Location
 
 	// payloadLoader is nil unless the served rows derive from a snapshot that may lack payloads.
 	payloadLoader atomic.Pointer[payloadLoader]
@@ -65,7 +68,7 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 		definition: &v.definition, source: source, store: rowstore.New(), onCommit: s.publishPosition,
 		builder: rowBuilder{definition: &v.definition, onSkip: s.reportSkip}, writer: make(writerToken, 1),
 	}
-	s.table.store.PinMask = v.definition.getPinMask()
+	s.table.store.PinMask, s.table.store.GetMetadata = v.definition.getPinMask(), s.table.encodeMetadata
 	return s
 }
 
@@ -101,7 +104,7 @@ func (s *shardView) followUntilStopped(ctx context.Context) error {
 	s.watermark.stopServing(failure)
 	s.resetState()
 	// No further tombstone will reach the cache or the relay, and a later start may skip some.
-	s.deleteSavedState()
+	s.deleteKeptRows()
 	s.relayed.DropContent()
 	failure = errors.Join(failure, s.cache.retainChunks(nil))
 	s.updateProgress(func(progress *Progress) { progress.FailureCode = entry.GetCode(failure) })
@@ -181,7 +184,6 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 		if err := s.applyNextRecords(ctx, stream, snapshots, saver); err != nil {
 			return err
 		}
-		saver.keepReplayedVerifier()
 		if !s.table.isServing && !start.stream.IsAhead() && s.isCaughtUp(ctx, goal) {
 			if err := s.startServing(ctx, stream, start.offer); err != nil {
 				return err
@@ -189,6 +191,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 			snapshots.allowPublishing()
 		}
 		s.table.commitRows()
+		saver.keepReplayedVerifier()
 	}
 }
 

@@ -16,6 +16,16 @@ import (
 // page of its first event. Snapshots depend on the value.
 const eventsPerPage = 8192
 
+// tablePosition is the prefix of the log that a table has applied.
+type tablePosition struct {
+	position, eventCount uint64
+	// chainHash is zero between the load of a snapshot and the next record.
+	chainHash      entry.Hash
+	lastCheckpoint uint64
+	// lastErasure is at or after the last tombstone.
+	lastErasure uint64
+}
+
 // table applies the records of one shard to its rows and index. One goroutine
 // at a time writes to it.
 type table struct {
@@ -46,8 +56,8 @@ type table struct {
 	// expiredThrough is the timestamp of the latest checkpoint, or 0 if no row can have expired.
 	expiredThrough int64
 
-	// position and eventCount include the staged changes.
-	position, eventCount uint64
+	// tablePosition includes the staged changes.
+	tablePosition
 	// isServing is false while the view is starting.
 	isServing bool
 	stubs     stubTracker
@@ -69,7 +79,7 @@ func (t *table) resetRows() {
 	t.hidden.showRebuilt()
 	t.hiddenStubs.showRebuilt()
 	t.builder.clearBuffers()
-	t.servedPosition, t.position, t.eventCount, t.isServing, t.stubs = 0, 0, 0, false, stubTracker{}
+	t.servedPosition, t.tablePosition, t.isServing, t.stubs = 0, tablePosition{}, false, stubTracker{}
 	t.expiredThrough, t.erasedKeyHashes, t.changedStubs = 0, nil, map[entry.KeyHash]bool{}
 	if t.definition.NewIndex != nil {
 		t.index = t.definition.NewIndex()
@@ -104,20 +114,31 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 			return err
 		}
 		t.commitRows()
-		t.position = record.Position
+		t.advancePosition(record)
 		t.expireRows(record.Timestamp)
 	}
 	if t.stubs.isCited(record.Position) {
 		t.rejectedTombstones.Store(record.Position, true)
 		return &invalidTombstoneError{position: record.Position}
 	}
-	if t.position = record.Position; len(t.rebuilds.citing) != 0 {
+	if t.advancePosition(record); len(t.rebuilds.citing) != 0 {
 		t.resumeCitingRebuilds(record.Position)
 	}
 	if t.store.IsStagingFull() {
 		t.commitRows()
 	}
 	return nil
+}
+
+func (p *tablePosition) advancePosition(record *client.Record) {
+	p.position, p.chainHash = record.Position, record.ChainHash
+	switch {
+	case record.Rejected != nil:
+	case record.Entry.Kind == entry.KindCheckpoint:
+		p.lastCheckpoint = record.Position
+	case record.Entry.Kind == entry.KindTombstone:
+		p.lastErasure = record.Position
+	}
 }
 
 // prefetchRows prefetches the rows of the first events of records, and returns the number of records that it covered.
@@ -194,11 +215,16 @@ func (t *table) indexLoadedRows(rows []snapshot.Row) {
 	}
 }
 
-// commitLoad moves the table to the position that the loaded rows reflect.
-func (t *table) commitLoad(position, eventCount uint64, expiredThrough int64) {
+// commitLoad moves the table to the checkpoint of the snapshot that it has loaded.
+func (t *table) commitLoad(checkpoint, eventCount uint64, expiredThrough int64) {
+	t.commitPosition(tablePosition{position: checkpoint, eventCount: eventCount, lastCheckpoint: checkpoint, lastErasure: checkpoint}, expiredThrough)
+}
+
+// commitPosition moves the table to the position that its loaded or attached rows reflect.
+func (t *table) commitPosition(position tablePosition, expiredThrough int64) {
 	t.store.TrimPages()
 	t.expirySpan.addCheckpoint(expiredThrough)
-	t.position, t.eventCount = position, eventCount
+	t.tablePosition = position
 	t.publishChanges(func(servedPosition uint64) {
 		t.expiredThrough = expiredThrough
 		t.store.Commit(servedPosition)

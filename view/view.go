@@ -15,16 +15,18 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 // Defaults of Options.
 const (
-	DefaultReadTimeout         = 10 * time.Second
-	DefaultMinAttestationCount = 2
-	DefaultMaxReplayLength     = 2 << 20
-	DefaultSaveBytesPerSecond  = 1 << 20
+	DefaultReadTimeout           = 10 * time.Second
+	DefaultMinAttestationCount   = 2
+	DefaultMaxReplayLength       = 2 << 20
+	DefaultSaveBytesPerSecond    = 1 << 20
+	DefaultSharedMemoryDirectory = rowfile.DefaultRoot
 )
 
 // Options configures a View. The zero value is valid.
@@ -32,10 +34,13 @@ type Options struct {
 	// CacheDirectory, if set, keeps the view's state for its next start, and the chunks of the
 	// restored snapshot for relaying. It holds event content. One View uses it at a time.
 	CacheDirectory string
-	// SaveBytesPerSecond is the mean rate at which a running view may save each shard to CacheDirectory.
-	// 0 selects DefaultSaveBytesPerSecond, at which a shard above 2,000 changes a second is saved only by
-	// Close. 64 MiB/s also lets a view of 40,000 resume after a kill. That is not the default because it
-	// raised the latency on two cores; set it with a spare core and disk. See journal/saved-state.md.
+	// SharedMemoryDirectory is a tmpfs in which a view with a CacheDirectory keeps its rows, so that its next
+	// process attaches to them, also after a kill. "" selects DefaultSharedMemoryDirectory.
+	SharedMemoryDirectory string
+	// SaveBytesPerSecond is the mean rate at which a view may copy each shard to CacheDirectory, for a start after a reboot.
+	// 0 selects DefaultSaveBytesPerSecond, at which a large shard above 2,000 changes a second is not copied. 64 MiB/s
+	// is enough for 40,000. That is not the default because it raised the latency on two cores; set it with a
+	// spare core and disk. See journal/saved-state.md.
 	SaveBytesPerSecond int64
 	// Listener, a TCP listener if set, makes the view a relay of recent entries and snapshot chunks,
 	// over TLS and for keys with the read permission. The View closes it.
@@ -135,6 +140,7 @@ func newView(definition Definition, sources map[entry.ShardName]viewsource.Sourc
 	options.MinAttestationCount = cmp.Or(options.MinAttestationCount, DefaultMinAttestationCount)
 	options.MaxReplayLength = cmp.Or(options.MaxReplayLength, DefaultMaxReplayLength)
 	options.SaveBytesPerSecond = cmp.Or(options.SaveBytesPerSecond, DefaultSaveBytesPerSecond)
+	options.SharedMemoryDirectory = cmp.Or(options.SharedMemoryDirectory, DefaultSharedMemoryDirectory)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	definition.Expiry = maps.Clone(definition.Expiry)

@@ -41,6 +41,9 @@ type Row struct {
 	// HistoryHash is a hash chain over the row's events and matching tombstones.
 	HistoryHash entry.Hash
 
+	// NeedsRebuild marks a row in a view's memory that must be reduced again after an erasure. No snapshot has it.
+	NeedsRebuild bool
+
 	// ErasedBy is the position of the tombstone that a stub cites, and 0 for any
 	// other row. The fields below are zero in a stub.
 	ErasedBy uint64

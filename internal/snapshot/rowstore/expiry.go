@@ -24,6 +24,7 @@ func (s *Store) ExpireRows(position uint64, now uint32) (hasExpiredRows bool) {
 	s.readMutex.Lock()
 	s.position, s.expiredThrough = position, now
 	s.readMutex.Unlock()
+	s.commitMemory()
 
 	s.expired = expiredRows{end: math.MaxInt}
 	for number, p := range s.pages {

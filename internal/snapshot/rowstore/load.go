@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
 // ErrDuplicateRow reports that LoadRows received a key hash twice. The Store must be cleared.
@@ -30,13 +31,28 @@ func (s *Store) LoadRows(rows []snapshot.Row, pages []uint32) error {
 		records[index].encodeRow(&rows[index], pages[index], 0)
 		fingerprints[index] = s.getFingerprint(rows[index].KeyHash)
 	}
+	var checksum *rowfile.Checksum
+	if s.memory.file.IsShared() {
+		checksum = s.memory.file.NewChecksum()
+		for _, r := range records[:len(rows)] {
+			checksum.AddRecord(r.getChecksumInput())
+		}
+	}
 
 	s.captureMutex.Lock()
 	defer s.captureMutex.Unlock()
+	if checksum != nil {
+		s.memory.file.Checksum.AddChecksum(checksum)
+	}
+	return s.linkLoadedRecords(fingerprints[:len(rows)], locations[:len(rows)])
+}
+
+// linkLoadedRecords is linkRecord for at most MaxPrefetchCount records.
+func (s *Store) linkLoadedRecords(fingerprints []fingerprint, locations []location) error {
 	s.commitCount++
-	s.prefetchSlots(fingerprints[:len(rows)])
-	for index := range rows {
-		if _, _, exists := s.findKey(fingerprints[index], rows[index].KeyHash); exists {
+	s.prefetchSlots(fingerprints)
+	for index := range locations {
+		if _, _, exists := s.findKey(fingerprints[index], s.getRecord(locations[index]).getKeyHash()); exists {
 			return ErrDuplicateRow
 		}
 		// The rows are not ordered by page, so each change of page would trim one.

@@ -48,15 +48,6 @@ func (l *preimageLog) freeRecords() {
 	}
 }
 
-// trimPadding returns the record that r starts with.
-func (r record) trimPadding() record {
-	keySize := int(littleEndian.Uint16(r[keySizeOffset:]))
-	if keySize == stubKeySize {
-		return r[:headerSize]
-	}
-	return r[:headerSize+keySize+int(littleEndian.Uint32(r[stateSizeOffset:]))]
-}
-
 // savePreimage gives the record of keyHash, or nil if there is none, to every capture that holds its page.
 func (s *Store) savePreimage(number uint32, keyHash entry.KeyHash, old record) {
 	for _, capture := range s.captures {

@@ -8,26 +8,31 @@ import (
 )
 
 // record is a row in a slab: a header, the key, the state and padding.
-// Integers are little-endian, and positions have 48 bits.
+// Integers are little-endian, positions have 48 bits, and the state's size has 24. An unused slot is zero.
+// Records outlive the process, so a change of the layout or of the size classes needs a new rowfile.keyContext.
 type record []byte
 
 const (
-	keyHashOffset       = 0
-	historyHashOffset   = 16
-	saltOffset          = 48 // A stub has no salt and keeps ErasedBy here.
-	firstPositionOffset = 64
-	lastPositionOffset  = 70
-	expiryOffset        = 76
-	skippedCountOffset  = 80
-	pageOffset          = 84
-	stateSizeOffset     = 88
-	memberIndexOffset   = 92
+	memberIndexOffset   = 0 // It is derived, so it has no undo record and no checksum.
+	keyHashOffset       = 2
+	historyHashOffset   = 18
+	saltOffset          = 50 // A stub has no salt and keeps ErasedBy here.
+	firstPositionOffset = 66
+	lastPositionOffset  = 72
+	expiryOffset        = 78
+	skippedCountOffset  = 82
+	pageOffset          = 86
+	stateSizeOffset     = 90
+	flagsOffset         = 93
 	keySizeOffset       = 94
 	headerSize          = 96
 
 	// stubKeySize marks a stub. Real keys are much shorter.
-	stubKeySize  = 0xffff
-	positionMask = 1<<48 - 1
+	stubKeySize   = 0xffff
+	positionMask  = 1<<48 - 1
+	stateSizeMask = 1<<24 - 1
+
+	needsRebuildFlag = 1 << 0
 )
 
 var littleEndian = binary.LittleEndian
@@ -43,6 +48,25 @@ func (r record) getFirstPosition() uint64 {
 	return littleEndian.Uint64(r[firstPositionOffset:]) & positionMask
 }
 
+func (r record) getStateSize() int {
+	return int(littleEndian.Uint32(r[stateSizeOffset:]) & stateSizeMask)
+}
+
+// getSize returns the size of the record that r starts with, without padding.
+func (r record) getSize() int {
+	keySize := int(littleEndian.Uint16(r[keySizeOffset:]))
+	if keySize == stubKeySize {
+		return headerSize
+	}
+	return headerSize + keySize + r.getStateSize()
+}
+
+func (r record) trimPadding() record      { return r[:r.getSize()] }
+func (r record) getChecksumInput() []byte { return r[keyHashOffset:r.getSize()] }
+func (r record) isUnused() bool {
+	return [headerSize - keyHashOffset]byte(r[keyHashOffset:]) == [headerSize - keyHashOffset]byte{}
+}
+
 func (r record) setMemberIndex(index int) {
 	littleEndian.PutUint16(r[memberIndexOffset:], uint16(index))
 }
@@ -56,6 +80,7 @@ func (r record) decodeRow(row *snapshot.Row) {
 		LastPosition:  littleEndian.Uint64(r[lastPositionOffset:]) & positionMask,
 		Expiry:        r.getExpiry(),
 		SkippedCount:  littleEndian.Uint32(r[skippedCountOffset:]),
+		NeedsRebuild:  r[flagsOffset]&needsRebuildFlag != 0,
 	}
 	keySize := int(littleEndian.Uint16(r[keySizeOffset:]))
 	if keySize == stubKeySize {
@@ -64,7 +89,7 @@ func (r record) decodeRow(row *snapshot.Row) {
 	}
 	row.Salt = [16]byte(r[saltOffset:])
 	keyEnd := headerSize + keySize
-	stateEnd := keyEnd + int(littleEndian.Uint32(r[stateSizeOffset:]))
+	stateEnd := keyEnd + r.getStateSize()
 	row.Key, row.State = r[headerSize:keyEnd:keyEnd], r[keyEnd:stateEnd:stateEnd]
 }
 
@@ -80,6 +105,9 @@ func (r record) encodeRow(row *snapshot.Row, page uint32, memberIndex int) {
 	littleEndian.PutUint32(r[skippedCountOffset:], row.SkippedCount)
 	littleEndian.PutUint32(r[pageOffset:], page)
 	littleEndian.PutUint32(r[stateSizeOffset:], uint32(len(row.State)))
+	if row.NeedsRebuild {
+		r[flagsOffset] |= needsRebuildFlag
+	}
 	r.setMemberIndex(memberIndex)
 	littleEndian.PutUint16(r[keySizeOffset:], uint16(len(row.Key)))
 	if row.IsStub() {

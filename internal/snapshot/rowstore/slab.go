@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/blockpool"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
 // Size classes step by fineStep up to fineLimit and by coarseStep up to
@@ -20,6 +21,7 @@ const (
 	// maxUnusedBytes is how much resident memory a slab keeps beyond its records,
 	// so that a slab whose size oscillates makes few system calls.
 	maxUnusedBytes = 16 << 10
+	maxSpareBytes  = 64 << 10
 	// A slab has at most one hole in slotsPerHole slots, and at most maxHoleCount.
 	slotsPerHole = 64
 	maxHoleCount = 32
@@ -41,7 +43,9 @@ func getSizeClass(recordSize int) int {
 // new records, so a row that changes its size usually moves no other. The last
 // record moves into any further hole, so the slab shrinks at once.
 type slab struct {
-	// slotSize is 0 for oversizeClass, where each record is a block on the Go heap.
+	class  int
+	memory *slabMemory
+	// slotSize is 0 for oversizeClass, where each record is a block of its own size.
 	slotSize      uint32
 	slotsPerBlock uint32
 	// recordCount includes the holes, which are the indexes of cleared slots.
@@ -54,15 +58,15 @@ type slab struct {
 	blocksMutex sync.Locker
 }
 
-func newSlab(class int, blocksMutex sync.Locker) slab {
+func newSlab(class int, memory *slabMemory, blocksMutex sync.Locker) slab {
 	if class == oversizeClass {
-		return slab{slotsPerBlock: 1, blocksMutex: blocksMutex}
+		return slab{class: class, memory: memory, slotsPerBlock: 1, blocksMutex: blocksMutex}
 	}
 	slotSize := class * fineStep
 	if slotSize > fineLimit {
 		slotSize = fineLimit + (class-fineLimit/fineStep)*coarseStep
 	}
-	return slab{slotSize: uint32(slotSize), slotsPerBlock: uint32(blockpool.BlockSize / slotSize), blocksMutex: blocksMutex}
+	return slab{class: class, memory: memory, slotSize: uint32(slotSize), slotsPerBlock: uint32(rowfile.BlockCapacity / slotSize), blocksMutex: blocksMutex}
 }
 
 func (s *slab) getRecord(index uint32) record {
@@ -84,12 +88,14 @@ func (s *slab) allocateRecord(recordSize int) uint32 {
 		panic("rowstore: more than 2^30 rows of one size")
 	}
 	s.recordCount++
-	s.residentCount = max(s.residentCount, s.recordCount)
 	if s.slotSize == 0 {
-		s.setBlocks(append(s.blocks, make([]byte, recordSize)))
+		s.setBlocks(append(s.blocks, s.memory.allocateOversize(recordSize)))
 	} else if int(index/s.slotsPerBlock) == len(s.blocks) {
-		s.setBlocks(append(s.blocks, blockpool.AllocateBlock()))
+		s.setBlocks(append(s.blocks, s.memory.allocateBlock(newLocation(s.class, uint32(len(s.blocks))), int(s.slotSize))))
+	} else if block := s.blocks[index/s.slotsPerBlock]; s.recordCount > s.residentCount && s.memory.file.HasExtent(block) {
+		s.memory.file.ReserveBytes(block, int((index%s.slotsPerBlock+1)*s.slotSize), s.getSpareBytes())
 	}
+	s.residentCount = max(s.residentCount, s.recordCount)
 	return index
 }
 
@@ -113,7 +119,10 @@ func (s *slab) setBlocks(blocks [][]byte) {
 
 // addHole overwrites the unreferenced record at index.
 func (s *slab) addHole(index uint32) {
-	clear(s.getRecord(index))
+	s.memory.clearRecord(s.getRecord(index))
+	if s.slotSize == 0 {
+		s.memory.retireOversize(s.blocks[index])
+	}
 	s.holes = append(s.holes, index)
 }
 
@@ -127,51 +136,60 @@ func (s *slab) hasExcessHole() bool {
 	return uint32(len(s.holes)) > min(s.recordCount/slotsPerHole, maxHoleCount) || s.slotSize == 0 && len(s.holes) != 0
 }
 
-// fillHole copies the last record into a hole and returns its index, unless the last slot is
+// fillHole moves the last record into a hole and returns its index, unless the last slot is
 // itself a hole. Either way, the caller must then call removeLastRecord.
-func (s *slab) fillHole() (index uint32, isCopied bool) {
+func (s *slab) fillHole() (index uint32, isMoved bool) {
 	last := s.recordCount - 1
 	if holeIndex := slices.Index(s.holes, last); holeIndex >= 0 {
 		return s.takeHole(holeIndex), false
 	}
 	if index = s.takeHole(len(s.holes) - 1); s.slotSize == 0 {
-		s.blocks[index] = slices.Clone(s.blocks[last])
+		s.blocks[index] = s.blocks[last]
 	} else {
+		s.memory.file.SaveUndo(s.getRecord(index), 0)
 		copy(s.getRecord(index), s.getRecord(last))
 	}
 	return index, true
 }
 
-// removeLastRecord overwrites and removes the last record, which is unreferenced.
-func (s *slab) removeLastRecord() {
+// removeLastRecord overwrites and removes the last record, which is unreferenced. isMoved is fillHole's result.
+func (s *slab) removeLastRecord(isMoved bool) {
 	s.recordCount--
-	clear(s.getRecord(s.recordCount))
 	if s.slotSize == 0 {
 		s.blocks[s.recordCount] = nil
 		s.setBlocks(s.blocks[:s.recordCount])
-		return
-	}
-	if unusedCount := s.residentCount - s.recordCount; unusedCount > 4 && unusedCount*s.slotSize > maxUnusedBytes {
-		s.releaseUnused()
+	} else if isMoved {
+		s.memory.clearRecord(s.getRecord(s.recordCount))
 	}
 }
 
-// releaseUnused returns the memory after the last record to the kernel.
+func (s *slab) hasExcessMemory() bool {
+	unusedCount := s.residentCount - s.recordCount
+	return unusedCount > 4 && int(unusedCount)*int(s.slotSize) > max(maxUnusedBytes, s.getSpareBytes())
+}
+
+// getSpareBytes returns the step by which a large slab's memory grows and shrinks.
+func (s *slab) getSpareBytes() int { return min(int(s.recordCount)*int(s.slotSize)/256, maxSpareBytes) }
+
+// releaseUnused returns the memory after the last record to the kernel. No uncommitted change may have used it.
 func (s *slab) releaseUnused() {
 	blockCount := (s.recordCount + s.slotsPerBlock - 1) / s.slotsPerBlock
-	blockpool.FreeBlocks(s.blocks[blockCount:])
+	for _, block := range slices.Backward(s.blocks[blockCount:]) {
+		s.memory.freeBlock(block)
+	}
 	if int(blockCount) < len(s.blocks) {
 		s.setBlocks(s.blocks[:blockCount])
 	}
 	if tailCount := s.recordCount % s.slotsPerBlock; tailCount != 0 {
-		blockpool.ReleaseBlockTail(s.blocks[blockCount-1], int(tailCount*s.slotSize))
+		s.memory.releaseTail(s.blocks[blockCount-1], int(tailCount*s.slotSize))
 	}
 	s.residentCount = s.recordCount
 }
 
+// freeRecords empties the slab. It leaves the content of a file's blocks.
 func (s *slab) freeRecords() {
 	if s.slotSize != 0 {
-		blockpool.FreeBlocks(s.blocks)
+		blockpool.FreeBlocks(slices.DeleteFunc(s.blocks, s.memory.file.HasExtent))
 	}
 	s.blocks, s.holes, s.recordCount, s.residentCount = nil, nil, 0, 0
 }

@@ -223,6 +223,7 @@ func (s *Store) Commit(position uint64) {
 		}
 	}
 	s.setReadState(position, false)
+	s.commitMemory()
 	s.staging.clearRows()
 }
 

@@ -4,6 +4,8 @@
 // pages list them by first event for snapshots and expiry. Removed content is
 // overwritten, and its memory returns to the kernel, at once.
 //
+// With a rowfile.File, the slabs are in shared memory, and a later process can attach to the last commit.
+//
 // One goroutine, the writer, stages changes and commits them atomically. It does
 // that work outside the locks that readers take: a record is written before the
 // index refers to it, and overwritten only after the index has ceased to.
@@ -15,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/blockpool"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
 // rowsPerLock bounds the work that a capture does in one critical section.
@@ -25,6 +28,8 @@ const rowsPerLock = MaxPrefetchCount
 type Store struct {
 	// PinMask has the bits of a row's Expiry that exempt it from ExpireRows. Set it before the first row.
 	PinMask uint32
+	// GetMetadata returns what each commit stores in the Store's file. The writer calls it.
+	GetMetadata func(rowCount int) rowfile.Metadata
 
 	seed    maphash.Seed
 	staging staging
@@ -39,6 +44,7 @@ type Store struct {
 	pages        map[uint32]*page
 	growingPage  *page
 	expired      expiredRows
+	memory       slabMemory
 
 	// readMutex guards the next three fields and the lengths of the slabs' block lists.
 	readMutex spinningMutex
@@ -59,7 +65,7 @@ type Store struct {
 func New() *Store {
 	s := &Store{seed: maphash.MakeSeed(), pages: map[uint32]*page{}}
 	for class := 1; class < classCount; class++ {
-		s.slabs[class] = newSlab(class, &s.readMutex)
+		s.slabs[class] = newSlab(class, &s.memory, &s.readMutex)
 	}
 	return s
 }
@@ -102,6 +108,7 @@ func (s *Store) GetUsage() Usage {
 }
 
 // Clear removes every row, frees the memory and returns to position 0. Open captures fail.
+// It closes the Store's file, which keeps the last commit.
 func (s *Store) Clear() {
 	s.staging.clearRows()
 	s.latest = latestLookup{}
@@ -119,6 +126,7 @@ func (s *Store) Clear() {
 		blockpool.FreeBlocks(s.tables[index].blocks)
 		s.tables[index] = table{}
 	}
+	s.memory.closeFile()
 	s.captures, s.pages, s.growingPage = nil, map[uint32]*page{}, nil
 	s.position, s.expiredThrough, s.rowCount, s.expired = 0, 0, 0, expiredRows{}
 }
@@ -155,7 +163,7 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	}
 	if old == 0 {
 		added := newLocation(class, s.slabs[class].allocateRecord(size))
-		s.getRecord(added).encodeRow(row, newPage, 0)
+		s.memory.addRecord(s.getRecord(added), row, newPage, 0)
 		s.linkRecord(f, added)
 		return
 	}
@@ -168,12 +176,15 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	if row.Expiry != oldRecord.getExpiry() {
 		p.setExpiry(memberIndex, row.Expiry)
 	}
+	s.memory.subtractChecksum(oldRecord)
 	if class == old.getClass() && class != oversizeClass {
+		s.memory.file.SaveUndo(oldRecord, oldRecord.getSize())
 		s.changeTable(f, func(*table) { oldRecord.encodeRow(row, number, memberIndex) })
+		s.memory.addChecksum(oldRecord)
 		return
 	}
 	added := newLocation(class, s.slabs[class].allocateRecord(size))
-	s.getRecord(added).encodeRow(row, number, memberIndex)
+	s.memory.addRecord(s.getRecord(added), row, number, memberIndex)
 	s.changeTable(f, func(t *table) { t.setSlot(slotIndex, packSlot(f, added)) })
 	s.removeRecord(old)
 }
@@ -202,6 +213,7 @@ func (s *Store) deleteRow(keyHash entry.KeyHash) {
 		s.expired.rowCount--
 	}
 	s.savePreimage(oldRecord.getPage(), keyHash, oldRecord)
+	s.memory.subtractChecksum(oldRecord)
 	s.removeMember(oldRecord.getPage(), oldRecord.getMemberIndex())
 	s.changeTable(f, func(t *table) { t.removeSlot(slotIndex) })
 	s.removeRecord(old)
@@ -213,10 +225,15 @@ func (s *Store) deleteRow(keyHash entry.KeyHash) {
 func (s *Store) removeRecord(removed location) {
 	class := removed.getClass()
 	records := &s.slabs[class]
-	for records.addHole(removed.getIndex()); records.hasExcessHole(); records.removeLastRecord() {
-		if index, isCopied := records.fillHole(); isCopied {
+	for records.addHole(removed.getIndex()); records.hasExcessHole(); {
+		index, isMoved := records.fillHole()
+		if isMoved {
 			s.relocateSlot(newLocation(class, records.recordCount-1), newLocation(class, index))
 		}
+		records.removeLastRecord(isMoved)
+	}
+	if records.hasExcessMemory() {
+		s.memory.shrunkSlabs = append(s.memory.shrunkSlabs, records)
 	}
 }
 

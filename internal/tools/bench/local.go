@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
@@ -59,7 +60,7 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	defer func() { err = errors.Join(err, os.RemoveAll(directory), rowfile.RemoveOrphans(rowfile.DefaultRoot)) }()
 	launcher.PlanDirectory, launcher.CacheDirectory, launcher.OutputDirectory = directory, directory, directory
 
 	var cluster *devcluster.Cluster

@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -274,7 +275,7 @@ func (c *Cluster) Close() error {
 		for _, process := range processes {
 			process.Kill()
 		}
-		err = errors.Join(os.RemoveAll(c.Directory), os.RemoveAll(c.MarkerDirectory))
+		err = errors.Join(os.RemoveAll(c.Directory), os.RemoveAll(c.MarkerDirectory), rowfile.RemoveOrphans(rowfile.DefaultRoot))
 	} else {
 		stopAll(processes)
 	}

@@ -1,0 +1,162 @@
+package rowfile
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+)
+
+const (
+	// DefaultRoot is the shared memory of Linux.
+	DefaultRoot = "/dev/shm"
+
+	ownerName = "owner"
+	lockName  = "lock"
+)
+
+// Location names the File of one shard. The File exists for as long as the reference file has the path of
+// its directory, and the directory's owner file has ReferencePath. So a cache directory that is
+// emptied, moved or copied has no File.
+type Location struct {
+	// Root is a directory in shared memory. It has a subdirectory for each user.
+	Root string
+	// ReferencePath is an absolute path in the cache directory.
+	ReferencePath string
+	// Secret authenticates the content.
+	Secret []byte
+}
+
+func getUserDirectory(root string) string {
+	return filepath.Join(root, fmt.Sprint("chainlog-", os.Geteuid()))
+}
+
+// checkUserDirectory fails if another user controls the directory, which anyone can create in /dev/shm.
+func checkUserDirectory(root string) error {
+	info, err := os.Lstat(getUserDirectory(root))
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return fmt.Errorf("%s must be a directory of user %d with mode 0700", getUserDirectory(root), os.Geteuid())
+	}
+	return nil
+}
+
+// FindDirectory returns the directory of the File. Without one, the error is fs.ErrNotExist.
+func (l Location) FindDirectory() (string, error) {
+	reference, err := os.ReadFile(l.ReferencePath)
+	if err != nil {
+		return "", err
+	}
+	directory := string(reference)
+	if filepath.Dir(directory) != getUserDirectory(l.Root) {
+		return "", fs.ErrNotExist
+	}
+	if err := checkUserDirectory(l.Root); err != nil {
+		return "", err
+	}
+	owner, err := os.ReadFile(filepath.Join(directory, ownerName))
+	if err == nil && string(owner) != l.ReferencePath {
+		err = fs.ErrNotExist
+	}
+	return directory, err
+}
+
+// Create replaces the File by one that has no record and zero metadata.
+func (l Location) Create() (_ *File, err error) {
+	if err := os.Mkdir(getUserDirectory(l.Root), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	if err := errors.Join(checkUserDirectory(l.Root), l.Remove()); err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(getUserDirectory(l.Root), rand.Text())
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, removeDirectory(directory))
+		}
+	}()
+	// The reference precedes the owner file, so RemoveOrphans never takes the directory for an orphan.
+	if err := errors.Join(os.WriteFile(l.ReferencePath, []byte(directory), 0o600), os.Mkdir(directory, 0o700),
+		os.WriteFile(filepath.Join(directory, ownerName), []byte(l.ReferencePath), 0o600)); err != nil {
+		return nil, err
+	}
+	f, err := openFiles(directory, l.Secret, os.O_CREATE|os.O_EXCL)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.growCommitFile(undoOffset); err != nil {
+		f.Close()
+		return nil, err
+	}
+	f.Commit(Metadata{})
+	return f, nil
+}
+
+// Open locks the File and undoes the changes since its last commit. Without a File, the error is fs.ErrNotExist.
+func (l Location) Open() (*File, error) {
+	directory, err := l.FindDirectory()
+	if err != nil {
+		return nil, err
+	}
+	f, err := openFiles(directory, l.Secret, 0)
+	if err != nil {
+		return nil, err
+	}
+	size, err := f.blocks.getFileSize()
+	if err == nil {
+		err = f.undoChanges(size)
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	f.isAllocated = make([]bool, size/blockSize)
+	return f, nil
+}
+
+// Remove deletes the File, if there is one.
+func (l Location) Remove() error {
+	if directory, err := l.FindDirectory(); err == nil {
+		if err := removeDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(l.ReferencePath)
+}
+
+// removeDirectory deletes the content before the owner file, so that RemoveOrphans finds what a kill leaves.
+func removeDirectory(directory string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(directory, commitName)), os.RemoveAll(filepath.Join(directory, blocksName)), os.RemoveAll(directory))
+}
+
+// RemoveOrphans deletes each of the user's Files in root that is not open and has lost its reference file.
+func RemoveOrphans(root string) (err error) {
+	if checkUserDirectory(root) != nil {
+		return nil //nolint:nilerr // Create puts no File there.
+	}
+	children, err := os.ReadDir(getUserDirectory(root))
+	for _, child := range children {
+		if directory := filepath.Join(getUserDirectory(root), child.Name()); isOrphan(directory) {
+			if lock, lockErr := fileutil.Lock(filepath.Join(directory, lockName)); lockErr == nil {
+				err = errors.Join(err, removeDirectory(directory), lock.Close())
+			}
+		}
+	}
+	return err
+}
+
+func isOrphan(directory string) bool {
+	owner, err := os.ReadFile(filepath.Join(directory, ownerName))
+	if err != nil || len(owner) == 0 {
+		return false
+	}
+	reference, err := os.ReadFile(string(owner))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && string(reference) != directory
+}

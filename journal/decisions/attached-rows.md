@@ -1,0 +1,49 @@
+# Rows that outlive the process
+
+A warm restart of 1.44 million rows (1.3 GB) at 40,000 events/s took 9 s: it wrote all rows at `Close`, read them back, and replayed
+what that delay had cost. After a kill, a busy view had no state at all.
+
+## Where the mapping lives
+
+The first plan was a mapped file in the cache directory. A C program wrote 80,000 random records of 904 bytes, which is 2 s of that load,
+into 1.3 GB. One run each, CPU time of the thread, on a loaded machine:
+
+| Memory | First fill | An update | Written to the disk |
+|---|---|---|---|
+| Private | 0.82 s | 0.56 to 0.64 µs | |
+| ext4 | 2.97 s | 0.29 µs while dirty, 1.18 after a writeback | The whole 1.3 GB at each writeback, for 72 MB of changes |
+| tmpfs | 1.58 s | 0.27 µs | |
+
+A file on a disk is therefore rewritten in full at least every 30 s under default settings. On a machine of 8 GB it also exceeds
+`dirty_background_ratio`, so writeback would never pause (not measured). Append-only slabs were not built: they write 36 MB/s before
+compaction, and their garbage is memory. The rows are in tmpfs.
+
+That loses them at a reboot, so the paced saver ([saved-state.md](../saved-state.md)) stays as the copy on the disk. It already had a budget,
+authentication and erasure, and it reads the caches of earlier releases. It saves at `Close` only up to 16 MiB, after which nothing
+stays in shared memory, or if there is no shared memory. The cost: after an orderly reboot a large view has only its last background save, or none.
+
+## What persists
+
+Only the records. A start must read all of them anyway to detect damage, which took 0.70 s of CPU. Rebuilding the hash index and the pages
+took 0.37 s, and the custody index 0.46 s, side by side. Persisting those would save that much, but each would need undo records and a checksum
+at every event. Not built; a restart therefore stays linear in the rows.
+
+## Atomic commits
+
+Before a record changes, its old bytes go to an undo log in a second mapped file. One 8-byte store selects the new commit and empties the log,
+which is then overwritten. Blocks are freed only after that store. Undoing is idempotent, so a kill during a start is harmless.
+A redo log from the staging area was rejected, because records that move into holes would need a second mechanism.
+
+A row that awaits its rebuild after an erasure has a flag in its record, so a kill during a long erasure still attaches.
+Rows whose stubs cite a tombstone that the view has not reached are refused: the check of that claim is in private memory.
+
+## Integrity
+
+Each commit authenticates the sum of a keyed hash of every record. That one check covers damage, a foreign or forged file, a faulty undo,
+and a directory on a disk that lost power. It costs 0.8 to 0.9 µs an event, about 4% of a live view, since the old and the new record are hashed.
+Storing each record's hash would halve that for 16 bytes a row. CRC-32C would be cheaper, but the saved state has always refused
+rows that were written without the view's key.
+
+## A full file system
+
+Every page is allocated with `fallocate` before its first access, so there is no SIGBUS. On a failure the files are deleted, and further pages are private.

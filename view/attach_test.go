@@ -1,0 +1,230 @@
+package view
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func newSharedOptions(t *testing.T) Options {
+	return Options{CacheDirectory: t.TempDir(), SharedMemoryDirectory: t.TempDir()}
+}
+
+// newPrivateOptions returns the options of a view that has no shared memory.
+func newPrivateOptions(t *testing.T) Options {
+	return Options{CacheDirectory: t.TempDir(), SharedMemoryDirectory: filepath.Join(t.TempDir(), "absent")}
+}
+
+// killProcess closes the view, and returns its cache directory and its shared memory to their content before that.
+func (v *testView) killProcess(t *testing.T) {
+	t.Helper()
+	synctest.Wait()
+	directories := []string{v.options.CacheDirectory}
+	if shared, err := v.shards.Load().byName[testShard].rowLocation.FindDirectory(); err == nil {
+		directories = append(directories, shared)
+	}
+	for _, directory := range directories {
+		testutil.RequireNoError(t, os.CopyFS(directory+".killed", os.DirFS(directory)))
+	}
+	testutil.RequireNoError(t, v.Close())
+	for _, directory := range directories {
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".killed", directory)))
+	}
+}
+
+func listSharedFiles(options Options, pattern string) []string {
+	return testutil.Must(filepath.Glob(filepath.Join(options.SharedMemoryDirectory, "chainlog-*", "*", pattern)))
+}
+
+func hasSharedText(options Options, text string) (isFound bool) {
+	synctest.Wait()
+	for _, path := range listSharedFiles(options, "*") {
+		isFound = isFound || bytes.Contains(testutil.Must(os.ReadFile(path)), []byte(text))
+	}
+	return isFound
+}
+
+func (v *testView) requireIndex(t *testing.T, expected map[string]string) {
+	t.Helper()
+	testutil.Must(v.ReadAt(t.Context(), Positions{testShard: v.fixture.Log.GetPosition()}, func(reader *Reader) error {
+		if index := reader.GetIndex(testShard).(*mirrorIndex); index.wrongStateCount != 0 || !maps.Equal(index.states, expected) {
+			t.Errorf("the index is %+v, expected the states %v", index, expected)
+		}
+		return nil
+	}))
+}
+
+// killAfterSave leaves a saved state with the row "k", and later rows in shared memory. It returns both positions.
+func (f *fixture) killAfterSave(t *testing.T, options Options) (savedPosition, sharedPosition uint64) {
+	f.admin.AppendEvent("plain", "k", "old")
+	savedPosition = f.saveAtHead(f.Source, options)
+	v := f.requireStart(f.Source, options, savedPosition)
+	time.Sleep(time.Second)
+	f.admin.AppendEvent("plain", "other", "kept")
+	sharedPosition = f.admin.AppendEvent("expiring", "k", "marker")
+	v.getAtHead("k")
+	v.killProcess(t)
+	return savedPosition, sharedPosition
+}
+
+func TestKilledViewAttachesAndAppliesTheTombstonesOfItsDowntime(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, options := newFixture(t), newSharedOptions(t)
+			_, position := f.killAfterSave(t, options)
+			if !hasSharedText(options, "marker") {
+				t.Fatal("shared memory lacks the marker before its erasure")
+			}
+			if f.admin.EraseEvent("k", position, 0); isCompacted {
+				f.Compact()
+			}
+			f.requireStart(f.Source, options, position).requireIndex(t, map[string]string{"k": "old;", "other": "kept;"})
+			if hasSharedText(options, "marker") {
+				t.Error("shared memory has erased content")
+			}
+		})
+	}
+}
+
+func TestViewThatIsKilledDuringARebuildHidesTheRowAndRepeatsIt(t *testing.T) {
+	for _, isStub := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, options := newFixture(t), newSharedOptions(t)
+			f.admin.AppendEvent("plain", "k", "a")
+			erased := f.admin.AppendEvent("plain", "k", "marker")
+			f.appendSnapshot(f.openAttesters()...)
+			if !isStub {
+				f.saveAtHead(f.Source, options)
+			}
+			f.admin.EraseEvent("k", erased, 0)
+			f.Compact()
+			for _, payload := range []string{"b", "c"} {
+				f.admin.AppendEvent("plain", "k", payload)
+				v := f.openView(unreachableHistorySource{f.Source}, options)
+				v.getAtHead("other")
+				if row, err := v.Get(t.Context(), testShard, []byte("k"), 0); entry.GetCode(err) != entry.CodeNotReady {
+					t.Fatalf("Get returned the state %q and the error %v, expected not_ready", row.State, err)
+				}
+				v.killProcess(t)
+			}
+			f.requireStart(f.Source, options, f.Log.GetPosition()).requireIndex(t, map[string]string{"k": "a;b;c;"})
+			if hasSharedText(options, "marker") {
+				t.Error("shared memory has erased content")
+			}
+		})
+	}
+}
+
+func TestRowsWhoseStubCitesALaterTombstoneAreNotAttached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, options := newFixture(t), newSharedOptions(t)
+		f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "a"), 0)
+		f.Compact()
+		f.Publish()
+		v := f.openView(&faultySource{Source: f.Source, filterRecords: func(record *client.Record) {
+			if record.Entry.Kind == entry.KindTombstone {
+				time.Sleep(time.Second)
+			}
+		}}, options)
+		if v.killProcess(t); len(listSharedFiles(options, "attachment")) != 1 {
+			t.Fatal("the killed view has left no rows")
+		}
+		f.requireStart(f.Source, options, 0)
+	})
+}
+
+func TestDamagedOrForeignSharedRowsAreRefused(t *testing.T) {
+	replaceText := func(name, old, replacement string) func(*fixture, Options, *alteredSource) error {
+		return func(_ *fixture, options Options, _ *alteredSource) error {
+			path := listSharedFiles(options, name)[0]
+			return os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(old), []byte(replacement)), 0o600)
+		}
+	}
+	for name, test := range map[string]struct {
+		alter             func(*fixture, Options, *alteredSource) error
+		isSavedStateValid bool
+	}{
+		"altered row":        {replaceText("blocks", "marker", "forged"), true},
+		"altered attachment": {replaceText("attachment", "attestations", "xttestations"), true},
+		"truncated blocks": {func(_ *fixture, o Options, _ *alteredSource) error {
+			return os.Truncate(listSharedFiles(o, "blocks")[0], 0)
+		}, true},
+		"reboot": {func(_ *fixture, o Options, _ *alteredSource) error {
+			return os.RemoveAll(filepath.Dir(listSharedFiles(o, "blocks")[0]))
+		}, true},
+		"another version": {func(f *fixture, _ Options, _ *alteredSource) error { f.definition.Version++; return nil }, false},
+		"another key":     {func(_ *fixture, _ Options, s *alteredSource) error { s.hasOtherKey = true; return nil }, false},
+		"another chain":   {func(_ *fixture, _ Options, s *alteredSource) error { s.hasOtherChain = true; return nil }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, options := newFixture(t), newSharedOptions(t)
+				expectedPosition, _ := f.killAfterSave(t, options)
+				source := alteredSource{Source: f.Source}
+				if testutil.RequireNoError(t, test.alter(f, options, &source)); !test.isSavedStateValid {
+					expectedPosition = 0
+				}
+				if f.requireStart(source, options, expectedPosition); len(listSharedFiles(options, "blocks")) != 1 {
+					t.Errorf("shared memory has the files %v, expected one", listSharedFiles(options, "blocks"))
+				}
+			})
+		})
+	}
+}
+
+func TestAttachedViewDeletesASavedStateThatPrecedesATombstone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, options := newFixture(t), newSharedOptions(t)
+		erased := f.admin.AppendEvent("plain", "k", "marker")
+		f.saveAtHead(f.Source, options)
+		oldFiles := readStateFiles(t, options.CacheDirectory)
+		f.admin.EraseEvent("k", erased, 0)
+		// A view with a pending rebuild does not save.
+		for range 2 {
+			for path, content := range oldFiles {
+				testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+			}
+			v := f.openView(unreachableHistorySource{f.Source}, options)
+			v.getAtHead("other")
+			if v.killProcess(t); hasSavedText(t, options.CacheDirectory, "marker") {
+				t.Fatal("the saved state has erased content")
+			}
+		}
+	})
+}
+
+func TestCloseLeavesOnlyLargeRowsInSharedMemoryAndWritesNoneOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const paddingBytes = 1 << 20
+		f, options := newFixture(t), newSharedOptions(t)
+		f.definition.Reduce, f.definition.NewIndex = newPaddedReduce(paddingBytes), nil
+		f.admin.AppendEvent("plain", "k", "a")
+		position := f.saveAtHead(f.Source, options)
+		if files := listSharedFiles(options, "*"); len(files) != 0 {
+			t.Errorf("a small view has left %v", files)
+		}
+		v := f.requireStart(f.Source, options, position)
+		time.Sleep(time.Second)
+		f.appendToKeys(0, smallSaveBytes/paddingBytes+1, "expiring", "b")
+		v.getAtHead("k")
+		if testutil.RequireNoError(t, v.Close()); countSavedBytes(t, options.CacheDirectory) > paddingBytes {
+			t.Error("Close has written the rows")
+		}
+		testutil.RequireNoError(t, f.requireStart(f.Source, options, f.Log.GetPosition()).Close())
+
+		testutil.RequireNoError(t, os.RemoveAll(options.CacheDirectory))
+		f.openView(f.Source, Options{CacheDirectory: t.TempDir(), SharedMemoryDirectory: options.SharedMemoryDirectory, IgnoreSnapshots: true})
+		if files := listSharedFiles(options, "*"); len(files) != 0 {
+			t.Errorf("a deleted cache directory has left %v", files)
+		}
+	})
+}
