@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // minCheckpointInterval limits the checkpoints that readers can cause.
@@ -80,8 +81,12 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64, isR
 	if err := s.checkpointSlot.Acquire(ctx, 1); err != nil {
 		return Receipt{}, err
 	}
-	releaseSlot := func() { s.checkpointSlot.Release(1) }
+	defer s.checkpointSlot.Release(1)
 	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
+	// The pause precedes a checkpoint, so that the other callers which it satisfies get it at once.
+	if position < minPosition && !wait.Sleep(ctx, time.Until(s.nextCheckpointAt)) {
+		return Receipt{}, ctx.Err()
+	}
 	isAtLimit := false
 	if err == nil && position < minPosition {
 		if isAtLimit, err = s.isAtIdleCheckpointLimit(); err == nil && !isAtLimit && isReader && !s.name.IsRegistry() {
@@ -89,10 +94,9 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64, isR
 		}
 	}
 	if err == nil && position < minPosition && !isAtLimit || errors.Is(err, storage.ErrNotStored) {
-		defer time.AfterFunc(minCheckpointInterval, releaseSlot)
+		defer func() { s.nextCheckpointAt = time.Now().Add(minCheckpointInterval) }()
 		return s.CreateCheckpoint(ctx)
 	}
-	releaseSlot()
 	if err != nil {
 		return Receipt{}, err
 	}

@@ -175,8 +175,9 @@ type Runner struct {
 	staleness    *staleness.Tracker
 	restrictions restrictionTracker
 
-	// checkpointSlot is held while a reader's checkpoint is appended, and for a while after.
+	// checkpointSlot is held while a reader's checkpoint is appended. It guards the next two fields.
 	checkpointSlot    *semaphore.Weighted
+	nextCheckpointAt  time.Time
 	readerStateBudget readerBudget
 	problems          problemSet
 }
