@@ -83,8 +83,8 @@ func (s *Runner) EnsureCheckpoint(ctx context.Context, afterPosition uint64, isR
 	}
 	defer s.checkpointSlot.Release(1)
 	position, err := s.store.FindCheckpoint(s.applied.Load().Position)
-	// The pause precedes a checkpoint, so that the other callers which it satisfies get it at once.
-	if position < minPosition && !wait.Sleep(ctx, time.Until(s.nextCheckpointAt)) {
+	// The pause precedes a checkpoint, so that the other callers which it satisfies get it at once. A follower only redirects.
+	if position < minPosition && s.status.Load().IsLeader && !wait.Sleep(ctx, time.Until(s.nextCheckpointAt)) {
 		return Receipt{}, ctx.Err()
 	}
 	isAtLimit := false

@@ -2,11 +2,13 @@ package snapshotstore
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // demandLifetime is how long a starting view's call counts.
@@ -14,6 +16,12 @@ const demandLifetime = 2 * time.Second
 
 // maxAnnouncedChunkCount covers what one upload stores between several calls of a view.
 const maxAnnouncedChunkCount = 64
+
+// A replica waits for a chunk that another may have announced, for less than a view waits for that replica.
+const (
+	awaitedChunkTimeout      = 1500 * time.Millisecond
+	awaitedChunkPollInterval = 20 * time.Millisecond
+)
 
 // demand is the lowest checkpoint of which starting views await a snapshot. A stored manifest of the
 // same view version holds it, so callers cannot make the store grow.
@@ -69,4 +77,34 @@ func (s *shardStore) findAwaitedCheckpoint(header *snapshot.Manifest) (checkpoin
 		}
 	}
 	return checkpoint
+}
+
+// readAwaitedChunk is ReadChunk that first waits for a missing chunk, while views wait for a snapshot.
+func (s *Store) readAwaitedChunk(ctx context.Context, name entry.ShardName, hash entry.Hash) ([]byte, error) {
+	shard, err := s.openShard(name)
+	if err != nil {
+		return nil, err
+	}
+	shard.waitForChunk(ctx, hash)
+	return s.ReadChunk(ctx, name, hash)
+}
+
+func (s *shardStore) waitForChunk(ctx context.Context, hash entry.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, awaitedChunkTimeout)
+	defer cancel()
+	// The read that follows reports a chunk that is still missing.
+	_ = wait.PollUntil(ctx, awaitedChunkPollInterval, func() bool { return s.hasChunk(hash) || !s.hasActiveDemand() })
+}
+
+func (s *shardStore) hasActiveDemand() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	s.stagingMutex.Lock()
+	defer s.stagingMutex.Unlock()
+	for _, manifest := range s.manifests {
+		if manifest.demand.isActive() {
+			return true
+		}
+	}
+	return false
 }

@@ -53,3 +53,22 @@ func TestUploadsLearnTheLowestRecentDemandOfTheirVersion(t *testing.T) {
 		testutil.RequireCode(t, err, entry.CodeInvalidArgument)
 	})
 }
+
+func TestMissingChunkIsAwaitedOnlyDuringADemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, baseHash, chunkHash := testutil.Must(loadShardStore(t.TempDir())), entry.Hash{1}, entry.Hash{2}
+		store.manifests[baseHash] = newStoredManifest(&snapshot.Manifest{Checkpoint: 10}, time.Now())
+		requireWait := func(expected time.Duration) {
+			t.Helper()
+			start := time.Now()
+			if store.waitForChunk(t.Context(), chunkHash); time.Since(start) != expected {
+				t.Errorf("the wait took %s, expected %s", time.Since(start), expected)
+			}
+		}
+		requireWait(0)
+		testutil.Must(store.addDemand(baseHash, 20))
+		requireWait(awaitedChunkTimeout)
+		time.AfterFunc(awaitedChunkPollInterval/2, func() { store.composites.Store(chunkHash, compositeChunk{}) })
+		requireWait(awaitedChunkPollInterval)
+	})
+}

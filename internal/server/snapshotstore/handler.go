@@ -137,7 +137,7 @@ func (h handler) GetManifest(ctx context.Context, request *connect.Request[api.G
 }
 
 func (h handler) GetChunk(ctx context.Context, request *connect.Request[api.GetChunkRequest]) (*connect.Response[api.GetChunkResponse], error) {
-	chunk, err := h.readAuthorized(ctx, request.Msg.Shard, "chunk_hash", request.Msg.ChunkHash, h.ReadChunk)
+	chunk, err := h.readAuthorized(ctx, request.Msg.Shard, "chunk_hash", request.Msg.ChunkHash, h.readAwaitedChunk)
 	if err != nil {
 		return nil, err
 	}
