@@ -1,0 +1,72 @@
+# A cold view serves before it has its payloads
+
+**Problem.** 200 views of 1.44 million rows that started together with empty disks, at 40,000 events/s and on about a core each, served after 74 to 106 s, and only once the load had ended. The target is 15 s.
+
+## The limit
+
+A view must verify and apply every entry after its snapshot's checkpoint. If the live log takes the fraction `u` of its core, a start takes
+
+```
+(load CPU + u * age of the checkpoint + idle time while it waits) / (1 - u)
+```
+
+| 1.44 million rows | With payloads | States only |
+|---|---|---|
+| Chunks of up to 1 MiB | 1,231 | 352 |
+| On a link of 100 MB/s, of which the log takes 35 | 18 s | 5 s |
+| Load CPU | 8.6 s | 2.9 s, or 2 µs a row |
+| Start at `u` = 0.75, with no age and no idle time | 34 s | 12 s |
+| At `u` = 0.5 | 18 s | 6 s |
+
+So the payloads must come later, each second of age costs 1 to 3 s, and each idle second 2 to 4.
+
+## Where the payloads are
+
+| Option | Verdict |
+|---|---|
+| Only in the log | A busy replica keeps minutes of log, so most reads would need the object store for ever. Not built. |
+| In the same chunks, which a replica serves with or without them | The attesters would still upload 1 GB before they attest. Not built. |
+| A payload hash in every row in memory | 32 bytes a row, and a hash for every event in every view. Not built. |
+| **A second manifest, under the view name `NAME/payloads`** | Chosen. Its rows have the positions and salts of the states, so deltas, erasure, copying, retention and the relay trees apply unchanged. |
+
+A state holds either its payload or, until that arrives, the hash. Only snapshots and digests hash payloads, so they do not depend on what has arrived, and the row store knows nothing of it.
+A view checks each payload against its own row. So any payload part is useful and none is trusted: it loads the latest at once, and the next when that is attested.
+
+An attester uploads both parts of a page together, and can then release the page as before. While views wait it uploads only states, and the payloads after its attestation.
+The next requested checkpoint ends that second pass. An attester that itself lacks payloads takes them from the log, so all attesters agree, and a lost payload part returns.
+
+**Cost.** Until the background load has reached a key, its `get` needs one replica, and the object store if the event is evicted. Otherwise it waits, and gets `not_ready` at its deadline.
+Each payload is hashed twice for a snapshot, and a replica stores about 85 further bytes a row.
+
+## How the states get fresh
+
+| Option | Verdict |
+|---|---|
+| Attest the states every few seconds | A snapshot takes 4.5 s at full speed, so even back to back the age is 4.5 to 9 s: at `u` = 0.75 that adds 13 to 27 s. It would also take most of a core in each attester, and more in each replica, all the time. Not built. |
+| **Request one, and load its chunks while they are uploaded** | Chosen. The age is 0, the wait is not idle, and a running fleet pays nothing. |
+
+Chunks from an upload have no attestation yet. They go only into the row store, which is cleared unless the attested manifest lists all of them. The index reads them afterwards, for 0.4 s of further CPU time,
+so that one faulty replica or attester cannot pass bytes to a user's code. A view now requests a snapshot from an eighth of its rows in entries, no longer from half.
+
+Readers could use up their budget for checkpoints and so force a long replay. One checkpoint in every 262,144 entries is now free, which adds at most four to each automatic one.
+A view with a lowered `MaxReplayLength` can still be refused.
+
+## Measurements
+
+`chainlog bench --rate 40000 --writers 200 --shared-client --views 4 --keys 1440000 --history-factor 1 --restart-views --warmup 10s --duration 40s`, without AVX-512 and **with all data in tmpfs**.
+Each of the two restarted views had one logical core, each attester two, and three nodes shared ten with the writers. Single runs over loopback. The load ends 30 s after the restart.
+
+| Change, with all above it | Both serve, s | Ack p99 meanwhile, ms | First reads of any key: p50, p99, ms |
+|---|---|---|---|
+| Before | 36.1, after the load ended | 70 | |
+| States first | 21.9 | 106 | 4.4, 32 |
+| Load during the upload; also faster curve arithmetic and the node-wide batch rounds | 18.7 | 216 | 3.9, 28 |
+| No pause before the checkpoint's answer | 10.9 and 11.6 | 363 and 344 | 3.8, 20 and 4.0, 29 |
+
+The two views of one run differed by up to 8 s, so the last two rows do not separate the gains of their changes. The faster view served after 11 s in the third row, and after 7 and 8 s in the last.
+
+- **Receipts miss their target here.** Each replica spends about 5 s of CPU time on rebuilding chunks from deltas, now within 4 s, and the ten shared cores were 80% busy on average. That is the likely cause; nodes on their own machines were not measured.
+- Prefetching payloads before hashing them cut an attester's work for the states from 2.7 to 2.4 µs a row (`BenchmarkStatePart`, medians of three on a busy machine).
+- A replica held its lock for requested checkpoints for a second after each attempt, even a follower that only redirected. Views that asked together lost 1 and 2 s. The pause now precedes a checkpoint, on the leader only.
+
+Wrong guess: that smaller snapshots would be enough. The view then idled for about 3.5 s while it waited, and paid for that threefold.
