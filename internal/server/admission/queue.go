@@ -15,8 +15,8 @@ const (
 	maxGrantInteractiveBytes = 128 << 10
 	// interactiveWindowFactor is the multiple of the window at which interactive sources wait too.
 	interactiveWindowFactor = 8
-	// A batch takes at most 1/minBatchCount of the window from backlogs, so that the stages of the log overlap.
-	minBatchCount = 4
+	// largeBatchBytes is the size from which a batch's own messages, sync and head cost little beside its entries.
+	largeBatchBytes = 512 << 10
 	// minTurnBytes and maxTurnBytes bound the quantum of the round-robin between grants.
 	minTurnBytes = 4 << 10
 	maxTurnBytes = 128 << 10
@@ -170,7 +170,12 @@ func (q *Queue[T]) canAdmitInteractive() bool {
 	return len(q.interactive) > 0 && q.inFlightBytes-q.bulkBytes < interactiveWindowFactor*max(q.window.getSize(), initialWindowBytes)
 }
 
-func (q *Queue[T]) canAdmitBulk() bool { return len(q.backlogged) > 0 && !q.IsWindowFull() }
+// canAdmitBulk waits for room for a third of the window. Otherwise each commit would admit a batch of at most its
+// own size, and the fixed costs of ever smaller batches would be the delay that shrinks the window.
+func (q *Queue[T]) canAdmitBulk() bool {
+	return len(q.backlogged) > 0 && !q.IsWindowFull() &&
+		(q.bulkBytes == 0 || q.countFreeBytes() >= min(q.window.getBatchedBytes()/3, largeBatchBytes, q.waitingBytes))
+}
 
 // IsWindowFull reports whether a backlog would wait.
 func (q *Queue[T]) IsWindowFull() bool { return q.countFreeBytes() <= 0 }
@@ -208,11 +213,14 @@ func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 	for q.canAdmitInteractive() && !batch.isFull() {
 		q.admitInteractive(popFront(&q.interactive), batch)
 	}
-	bulkLimit := max(q.window.getSize()/minBatchCount, minTurnBytes)
-	for end := batch.ByteCount + bulkLimit; q.canAdmitBulk() && !batch.isFull() && batch.ByteCount < end; {
-		q.admitBulk(batch, min(max(q.window.getSize()/int64(len(q.backlogged)), minTurnBytes), bulkLimit, maxTurnBytes))
+	if size := q.window.getSize(); q.canAdmitBulk() {
+		// The window holds two to four batches, so that the stages of the log overlap.
+		bulkLimit := max(size/4, min(q.window.getBatchedBytes()/2, largeBatchBytes), minTurnBytes)
+		for end := batch.ByteCount + bulkLimit; len(q.backlogged) > 0 && !q.IsWindowFull() && !batch.isFull() && batch.ByteCount < end; {
+			q.admitBulk(batch, min(max(size/int64(len(q.backlogged)), minTurnBytes), bulkLimit, maxTurnBytes))
+		}
 	}
-	if len(q.backlogged) > 0 && q.IsWindowFull() || len(q.interactive) > 0 && !q.canAdmitInteractive() {
+	if len(q.backlogged) > 0 && !q.canAdmitBulk() || len(q.interactive) > 0 && !q.canAdmitInteractive() {
 		q.usage.recordBacklog(now)
 		q.window.recordBacklog(now)
 	}

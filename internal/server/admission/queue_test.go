@@ -38,6 +38,8 @@ type upload struct {
 type bottleneck struct {
 	bytesPerSecond float64
 	baseDelay      time.Duration
+	// batchTime is the server's time for a batch, whatever its size.
+	batchTime      time.Duration
 	uploads        []*upload
 	now, busyUntil time.Time
 	completions    map[time.Time][]func()
@@ -69,7 +71,7 @@ func (b *bottleneck) runFor(duration time.Duration) (utilization float64) {
 }
 
 func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
-	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0) + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
+	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0) + b.batchTime + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
 	endTime := b.busyUntil.Add(b.baseDelay).Round(time.Millisecond)
 	b.completions[endTime] = append(b.completions[endTime], func() {
 		for _, charge := range batch.Items {
@@ -97,6 +99,20 @@ func TestWindowFillsTheBottleneckWithAShortQueueAsItChanges(t *testing.T) {
 		if utilization := b.runFor(5 * probeInterval); utilization < 0.9 || b.maxDelay-b.baseDelay > 2*max(TargetDelay, b.baseDelay) {
 			t.Errorf("at %.0f bytes per second and a base delay of %s, utilization is %.2f and the longest delay %s", b.bytesPerSecond, b.baseDelay, utilization, b.maxDelay)
 		}
+	}
+}
+
+func TestFixedCostOfBatchesDoesNotFillTheBottleneck(t *testing.T) {
+	var node Node
+	b := newBottleneck()
+	b.bytesPerSecond, b.batchTime = 200e6, 100*time.Microsecond
+	for grant := range uint64(16) {
+		b.uploads = append(b.uploads, &upload{queue: NewQueue[*Charge](&node), template: Charge{Bytes: entryBytes, Grant: grant}})
+	}
+	b.runFor(probeInterval)
+	utilization := b.runFor(2 * probeInterval)
+	if t.Logf("entries take %.2f of the server's time", utilization); utilization < 0.8 {
+		t.Error("expected at least 0.8")
 	}
 }
 

@@ -66,6 +66,11 @@ func (w *window) getSize() int64 {
 	return max(int64(w.rate*(w.baseDelay+w.getTargetDelay()/2).Seconds())+w.reservedBytes, w.slowStartBytes)
 }
 
+// getBatchedBytes returns the part of the size from which batches are sized. On a long path, larger bursts would queue.
+func (w *window) getBatchedBytes() int64 {
+	return int64(float64(w.getSize()) * TargetDelay.Seconds() / w.getTargetDelay().Seconds())
+}
+
 // getLimits returns the size and its reserved part. A drain reserves only enough for one entry.
 func (w *window) getLimits() (limitBytes, reservedBytes int64) {
 	if w.probeNumber > 0 {
