@@ -88,3 +88,5 @@ I expected rarer collections to shorten the tail. They lengthened it, probably b
 
 At the maximum rate, no pacing of proposals gave 282,000 to 294,000 events/s against 267,000 to 285,000 on one shard, and 253,000 to 272,000 against
 249,000 to 262,000 on 16. That is the price of the rule in a closed loop.
+
+[One wait on the append path](decisions/append-path.md) replaced the waits that this entry describes.

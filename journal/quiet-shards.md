@@ -130,3 +130,5 @@ pair it had timeouts where its parent had none, so it was not kept.
 
 In one collapsed run the profile showed no steps, so rounds can still end under overload; the cause is unknown. Tail streams take 10% of a node's CPU, and the Go scheduler 12 to 15%. Each of 5,000 new clients opens a connection to every node within its first
 registry polls, which short runs include.
+
+[One wait on the append path](decisions/append-path.md) replaced the waits that this entry describes.

@@ -1,0 +1,90 @@
+# One wait on the append path
+
+## Problem
+
+On separate machines, `replicate` took 16.8 ms against a floor of 5.5, and quiet shards waited 19 of their 39 ms for rounds and steps
+([the trace](../measurements/stages-on-separate-machines.md)). Bundles, proposals and rounds each waited for a fraction of the measured commit
+latency. A slow network or disk thus added waits while the nodes had idle cores.
+
+## Method
+
+Three nodes and the clients ran in four network namespaces on 16 cores. A forwarder between their TUN devices gave a round trip of 2.2 ms. Data was on a tmpfs,
+and each sync slept for 2.1 ms. The load was one country of 15 shards at 18,700 events/s, with `--shared-client`. At 50,000/s the machine itself was the limit.
+No run used AVX-512. The host and its disk were shared, so **single runs below show a direction, not a size**.
+
+## Where `replicate` went
+
+It took 10.3 ms on the busiest shard. The parts are computed, not timed:
+
+| Part, for an entry that a follower admits | ms |
+|---|---|
+| Four hops: bundle, append, acknowledgement, commit index. The leader's own third of the entries needs two, so the mean is | 3.7 |
+| The sync | 2.2 |
+| The rest of the sync in progress | 1.1 |
+| Half of the interval between proposals | 1.6 |
+| Timers, wakeups, compression and Raft: the remainder | 1.7 |
+
+TCP was no limit: `ss` showed `app_limited`, a window of over 40 segments with 3 in flight, and a pacing rate of 7 Gbit/s or more.
+The other 6.5 ms on separate machines did not appear here. Slower hops through loaded tunnels are the probable cause.
+
+## Design
+
+- **One decision.** From 2,000 entries/s, or 800 over many shards, a node works in rounds of 3 ms on the wall clock. A round reads the writers' sockets and admits
+  what it finds, so a request costs no wakeup. A backlog waits for no round.
+- **Only CPU pressure lengthens rounds**, measured as their own lateness.
+- **The leader joins the bundles of one round.** It waits, for at most half a period, only for a replica whose next bundle is due in that time.
+- **Steps start when input arrives.** Their timer only adds a goroutine to a step that is blocked or long. A step flushes before it checks signatures.
+- **Fewer hand-offs.** A small Raft step runs on the goroutine that has its input, and writes to the peers itself. The answer to a commit index
+  shares the packet of the head signature. Applying and publishing a head may touch the disk, so they keep their own tasks.
+
+## Results
+
+Commit 118cd47, which has all of these. They were not measured apart. Times are in ms.
+
+| Load | Before | After |
+|---|---|---|
+| The network above, one pair: mean receipt on the busiest shard; its `replicate` | 16.6; 10.3 | 15.6; 8.9 |
+| Mean receipt on the other shards | 24.3 | 15.5 |
+| Ack p50, p99 | 16.9, 32.4 | 15.5, 22.9 |
+| Data segments on a link between nodes | 13,900 | 30,400 |
+| 40,000/s from 2,000 connections on 16 cores, one pair: nodes' cores | 6.7 | 5.8 |
+| 3,000/s on 200 shards, two pairs, the second with a busy disk: visible p50 | 10.7, 19.5 | 7.1, 8.7 |
+| Nodes' cores in those | 3.4, 4.3 | **5.3, 5.2** |
+| 100/s, one pair: ack p50 | 3.8 | 3.6 |
+| Maximum of one shard, nodes on 6 cores, thousands/s, one pair | 116 | 114 |
+| Of 16 shards, two runs each | 94, 71 | 72, 118 |
+
+**Costs.** Quiet shards take a fifth to a half more CPU. Their profile is flat, and half of it belongs to steps: syncs 9%, writes to peers 7%, reads 6% and the Go scheduler 12%.
+Rounds of 5 ms saved 8% in one run. While a node uses rounds, a lone append on any of its shards waits 1.5 ms on average.
+`bench --trace` counts that wait under `writer`, because it is spent in the socket.
+
+## Batches of a backlog
+
+Without the pacer, each commit admitted at most its own size from a backlog, so batches could only shrink. Their fixed costs then made the delay that shrinks
+the [window](admission.md). On an overloaded host, 16 shards fell to 16,000 events/s. As in TCP's avoidance of silly windows, a backlog now waits for room for a third of the window.
+
+| | Before | After |
+|---|---|---|
+| `TestFixedCostOfBatchesDoesNotFillTheBottleneck`: the server's time that goes to entries | 0.66 | 0.86 |
+| Maximum of 16 shards on a quiet host, thousands/s | 118 | 114, 117 |
+
+The run on the overloaded host was not repeated. A third of the window raised the longest delay on a path of 60 ms to 195 ms, so the fraction falls with the base delay.
+
+## Options that were rejected
+
+**Rounds on a timerfd.** The runtime's timers fire up to 1 ms late. I expected exact rounds to let three leaders share more steps. The nodes took 5.6 cores
+against 5.2 on 200 shards, and 5.6 against 5.4 at 40,000/s, with no lower latency. One run each.
+
+**Fewer threads**, on 200 shards. `GOMAXPROCS` of 2 and 1 gave 4.1 and 2.5 cores, for a visible p50 of 13 and 58 ms, with 1.9 and 0.8 cores stolen.
+
+**A follower commits once it and the leader have synced.** That would save one or two hops. [The earlier attempt](../commit-path.md) could fork after a restore of the leader.
+A nonce should prevent that: the leader's announcement echoes it, and the follower replaces it whenever it answers a query. But followers would then apply entries beyond the
+leader's commit index, on which confirmed reads rest:
+
+- If a read waits for the announced index, it blocks while the followers' disks are stalled or full. Today it is served.
+- If it takes the commit indexes in the heartbeat responses, it covers every receipt, but a later read can confirm a lower position than an earlier one.
+
+Neither was built.
+
+**Not tried.** Overlapping syncs would save about 1 ms, but the WAL writes one batch at a time and its recovery would have to accept gaps. Entry buffers are not reused,
+and each entry is still written twice.
