@@ -54,14 +54,25 @@ Commit 118cd47, which has all of these. They were not measured apart. Times are 
 | Maximum of one shard, nodes on 6 cores, thousands/s, one pair | 116 | 114 |
 | Of 16 shards, two runs each | 94, 71 | 72, 118 |
 
-**Costs.** Quiet shards take a fifth to a half more CPU. Their profile is flat, and half of it belongs to steps: syncs 9%, writes to peers 7%, reads 6% and the Go scheduler 12%.
+**Costs.** Quiet shards take a fifth to a half more CPU. Their profile is flat, and a third of it belongs to steps: syncs 9%, writes to peers 7%, reads 6% and the Go scheduler 12%.
 Rounds of 5 ms saved 8% in one run. While a node uses rounds, a lone append on any of its shards waits 1.5 ms on average.
 `bench --trace` counts that wait under `writer`, because it is spent in the socket.
+
+Against c66c6c6, with all other changes since then: `bench --rate 40000 --writers 2000 --payload-bytes 512 --warmup 3s --duration 5s`, alternating. All processes
+shared 16 cores and nearly filled them, which inflates every latency.
+
+| | c66c6c6 | Rounds |
+|---|---|---|
+| Nodes' cores | 6.6, 6.7, 6.4 | 5.5, 5.5, 5.4 |
+| Visible p50 | 71, 44, 28 | 28, 12, 12 |
+| Visible p99 | 800, 418, 181 | 209, 59, 87 |
+
+That is 0.83 of the CPU, and the aim was 0.6. What remains: signatures 21%, receipts 19% with 10% in their system calls, applying 11%, Raft and peer writes 9%.
 
 ## Batches of a backlog
 
 Without the pacer, each commit admitted at most its own size from a backlog, so batches could only shrink. Their fixed costs then made the delay that shrinks
-the [window](admission.md). On an overloaded host, 16 shards fell to 16,000 events/s. As in TCP's avoidance of silly windows, a backlog now waits for room for a third of the window.
+the [window](admission.md). On an overloaded host, 16 shards fell to 16,000 events/s in one run, which I attribute to this without a control. As in TCP's avoidance of silly windows, a backlog now waits for room for a third of the window.
 
 | | Before | After |
 |---|---|---|
