@@ -47,3 +47,18 @@ rows that were written without the view's key.
 ## A full file system
 
 Every page is allocated with `fallocate` before its first access, so there is no SIGBUS. On a failure the files are deleted, and further pages are private.
+
+## Measurements
+
+1.44 million rows at 40,000 events/s, without AVX-512, on 16 reserved cores of a busy machine. The nodes' data and the cache directories were in tmpfs.
+
+| Run | Serving again after |
+|---|---|
+| `chainlog view` on two cores, SIGTERM | 2.49, 2.10 and 2.16 s |
+| The same, SIGKILL | 3.02, 2.62 and 2.67 s |
+| `bench --writers 2000 --shared-client --views 3 --history-factor 1 --restart-views --keep-caches`, one run each | 9.02 s before, 2.81 s now |
+
+Attaching took 1.3 to 2.0 s of that. In the bench pair, visible p99 was 62.8 ms before and 67.7 ms now, with a CPU profile running; one pair cannot separate that from noise.
+
+`BenchmarkAttachRows` has no secondary index and no replay. With two processors it takes 1.2 s for 1.44 million rows, and 6.1 s for 14.4 million small ones,
+so ten times the rows miss 3 s. The file has 100 to 102 bytes a row beyond key and state, of which 96 are the unchanged header.

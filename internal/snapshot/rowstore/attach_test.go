@@ -309,3 +309,30 @@ func FuzzDamagedFileIsRefusedOrHasTheCommittedRows(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkAttachRows(b *testing.B) {
+	for _, size := range []struct{ rowCount, stateBytes int }{{1_440_000, 750}, {14_400_000, 50}} {
+		b.Run(fmt.Sprint("rows=", size.rowCount), func(b *testing.B) {
+			location := newFileLocation(b.TempDir())
+			store := newFileStore(testutil.Must(location.Create()))
+			contentBytes := 0
+			for keyNumber := range size.rowCount {
+				row := newRow(keyNumber, size.stateBytes+keyNumber%100, 1)
+				contentBytes += len(row.Key) + len(row.State)
+				if store.StageRow(row, uint32(keyNumber/8192)); store.IsStagingFull() {
+					store.Commit(1)
+				}
+			}
+			store.Commit(1)
+			store.Clear()
+			var status unix.Stat_t
+			testutil.RequireNoError(b, unix.Stat(filepath.Join(testutil.Must(location.FindDirectory()), "blocks"), &status))
+			for b.Loop() {
+				store = newFileStore(testutil.Must(location.Open()))
+				testutil.RequireNoError(b, store.AttachRows(b.Context(), func([]snapshot.Row) {}))
+				store.Clear()
+			}
+			b.ReportMetric(float64(int(status.Blocks)*512-contentBytes)/float64(size.rowCount), "file-overhead-B/row")
+		})
+	}
+}
