@@ -40,7 +40,7 @@ With 2,000 events a second over 200 shards they took 2.05 to 2.09 cores, against
 
 - A store that loses its newest chunks is indistinguishable from an earlier one. Only a consumer's head shows it.
 - A head beyond the last object cannot cover objects without a stored head, since its root depends on records that are lost. `recover` names such objects, and keeps them in the store.
-- A former node that sees the new owner stops changing the store, but still serves clients that hold the former registry.
+- A former node serves clients until it has read the new owner; see [the review](../reviews/object-store-growth.md).
 
 ## Tests
 

@@ -78,10 +78,21 @@ func TestRestoredCountryChangesTheStoreOnlyAfterAHandover(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(process.Wipe(), os.Rename(process.DataDirectory+".original", process.DataDirectory), process.SimulateReboot()))
 	}
 	handedOverFiles := listStoreFiles(t, store)
+	// The former owner accepts entries only until it has read the later epoch.
+	ownerRecords := map[string][]byte{}
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(store, "nl", "owners", "*", "*"))) {
+		ownerRecords[path] = testutil.Must(os.ReadFile(path))
+		testutil.RequireNoError(t, os.Truncate(path, 0))
+	}
 	cluster.MustStart(cluster.Nodes...)
 	cluster.MustRun(oldEvents, "append", shard)
 	cluster.MustRun("", "erase", shard, "--key", "kept")
 	cluster.Run("", "compact", shard).RequireExitCode(t, 3)
+	for path, record := range ownerRecords {
+		testutil.RequireNoError(t, os.WriteFile(path, record, 0o600))
+	}
+	waitUntilSuperseded(t, cluster)
+	requireSuperseded(t, cluster)
 	if actual := listStoreFiles(t, store); !slices.Equal(actual, handedOverFiles) {
 		t.Fatalf("the former owner left the files %q, expected %q", actual, handedOverFiles)
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
@@ -150,6 +152,57 @@ func TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys(t *testing.T) {
 	restored.MustRun(`{"key":"new","type":"scanned"}`, "append", shard)
 	requireOutput(t, restored.MustRun("", "history", shard, "kept"), "MARKER-kept")
 	requireOutput(t, restored.MustRun("", "history", shard, "last"), "MARKER-last")
-	requireOutput(t, production.Run("", "compact", shard), "does not own the object store")
 	restored.MustRun("", "audit", shard)
+
+	waitUntilSuperseded(t, production)
+	requireSuperseded(t, production)
+	for _, process := range production.Nodes {
+		process.Stop()
+	}
+	production.MustStart(production.Nodes...)
+	requireSuperseded(t, production)
+	rehearsal.MustRun(`{"key":"rehearsed","type":"scanned"}`, "append", shard)
+
+	// The operator reverses a mistaken handover.
+	production.MustRun("", "store", "take-over", "nl/*")
+	production.MustRun(`{"key":"resumed","type":"scanned"}`, "append", shard)
+}
+
+func waitUntilSuperseded(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, process := range cluster.Nodes {
+		harness.WaitUntil(t, process.Name+" has read the later epoch", func() bool {
+			return strings.Contains(harness.ScrapeMetrics(t, process.MonitoringAddress), "history_superseded")
+		})
+	}
+}
+
+// requireSuperseded checks that cluster gives no receipt and serves no event.
+func requireSuperseded(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, arguments := range [][]string{{"append", shard}, {"history", shard, "kept"}} {
+		harness.WaitUntil(t, arguments[0]+" names the later epoch", func() bool {
+			result := cluster.Run(`{"key":"abandoned","type":"scanned"}`, append(arguments, "--timeout", "1s")...)
+			if result.ExitCode == 0 {
+				t.Fatalf("expected a refusal from a superseded history: %s", result)
+			}
+			return strings.Contains(result.Stdout+result.Stderr, "has superseded")
+		})
+	}
+}
+
+func TestShardStopsForALaterEpochOfItsOwn(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	waitUntilArchived(t, cluster, shard, "nl/_registry")
+	definition, _ := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetShard(shard)
+	bucket := testutil.Must(objectstore.Open(getStoreURL(cluster)))
+	ownership := testutil.Must(objectstore.ReadOwnership(t.Context(), bucket, storage.FormatShardScope(shard, definition.ID)))
+	testutil.Must(ownership.TransferTo(t.Context(), bucket, objectstore.Owner{ShardID: definition.ID, Epoch: 1}))
+	cluster.Run(oldEvents, "append", shard, "--timeout", "10s") // Their upload reads the shard's owner.
+	waitUntilSuperseded(t, cluster)
+	requireSuperseded(t, cluster)
+	cluster.MustRun(`{"key":"other","type":"scanned"}`, "append", "nl/ams")
 }

@@ -75,6 +75,7 @@ func (h *hostedShard) stopArchive() {
 }
 
 func (h *hostedShard) addArchiveStatus(status *api.ShardStatus) {
+	status.Problems = append(status.Problems, h.listSupersessionProblems()...)
 	status.HasObjects = h.GetStore().HasObjects()
 	if status.EvictedPosition = h.GetStore().GetEvictedPosition(); h.archive != nil {
 		status.Problems = append(status.Problems, h.archive.ListProblems()...)

@@ -126,7 +126,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Node, erro
 	n.env.Budget = commit.NewBudget(n.config.MaxPendingBytes)
 	n.metrics, n.collector = newMetrics(n), n.newCollector()
 	for _, step := range []func(context.Context) error{
-		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.startServing,
+		n.checkDataDirectory, n.releaseBallast, n.openFiles, n.openWitnessService, n.joinRegistry, n.openOwnLog, n.startOwnerPolling, n.startServing,
 	} {
 		if err := step(ctx); err != nil {
 			cleanupError := n.runCleanups()

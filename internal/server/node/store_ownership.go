@@ -68,6 +68,11 @@ func (n *Node) checkStoreOwnership(ctx context.Context, hosted *hostedShard, max
 	check := &ownershipCheck{claimant, time.Now()}
 	if err = claimant.CheckOwnership(ctx, n.objects); err != nil {
 		check = nil
+	} else {
+		hosted.SetOwnerEpoch(claimant.ShardEpoch)
+	}
+	if errors.Is(err, objectstore.ErrNotOwner) && claimant.Shard != "" {
+		n.readOwnerEpoch(ctx, claimant.Shard, hosted.SetOwnerEpoch)
 	}
 	hosted.ownership.Store(check)
 	return err

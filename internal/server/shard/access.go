@@ -65,6 +65,9 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 	if err := s.CheckNetwork(caller); err != nil {
 		return err
 	}
+	if err := s.CheckSupersession(); err != nil {
+		return err
+	}
 	if err := s.staleness.CheckServing(); err != nil {
 		return err
 	}

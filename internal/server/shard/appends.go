@@ -55,14 +55,19 @@ func (t *commitTarget) GetLatestTime() int64 {
 
 // Submit implements commit.Target.
 func (t *commitTarget) Submit(submissions []replica.Submission) {
+	submissions = (*Runner)(t).refuseIfSuperseded(submissions)
 	if submissions = (*Runner)(t).prependKeyEntries((*Runner)(t).refuseWithoutSpace(submissions)); len(submissions) == 0 || t.raftCalls.postAndRun(func() { t.replica.Submit(submissions...) }) {
 		return
 	}
-	failures, err := make([]replica.Failure, len(submissions)), (*Runner)(t).newStoppedError()
+	(*Runner)(t).failSubmissions(submissions, (*Runner)(t).newStoppedError())
+}
+
+func (s *Runner) failSubmissions(submissions []replica.Submission, err *entry.Error) {
+	failures := make([]replica.Failure, len(submissions))
 	for i, submission := range submissions {
 		failures[i] = replica.Failure{Tag: submission.Tag, Err: err}
 	}
-	t.queue.Complete(nil, failures)
+	s.queue.Complete(nil, failures)
 }
 
 // FindDestination implements commit.Target. A few streams belong on the leader, where no other node's

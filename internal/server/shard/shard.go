@@ -80,6 +80,8 @@ type Environment struct {
 	GetRegistry func() *registry.State
 	// CheckRegistry fails while GetRegistry returns a history that a recovery gave up.
 	CheckRegistry func() error
+	// RegistryOwnerEpoch is the epoch of the registry that owns the object store, or 0 if it is unknown.
+	RegistryOwnerEpoch atomic.Uint64
 	// AuthenticateNode fails unless the caller is a node of the registry.
 	AuthenticateNode func(transport.Peer) error
 	// FindRunner returns the node's replica of another shard, or nil.
@@ -147,6 +149,8 @@ type Runner struct {
 	lacksBackfill atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool
+	// ownerEpoch is the argument of the last SetOwnerEpoch.
+	ownerEpoch atomic.Uint64
 	// needsSalvage is set when the store cannot be repaired in place.
 	needsSalvage atomic.Bool
 	// recoveryMutex is held during Recover, before any other lock.

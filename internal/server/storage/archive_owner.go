@@ -45,8 +45,14 @@ func FormatShardScope(name entry.ShardName, shardID entry.Hash) string {
 }
 
 // ReadShardOwner returns the epoch that bucket records for a shard of state, with its registry's feature level. It
-// returns the zero value if bucket belongs to another registry.
+// returns the zero value if bucket belongs to another registry. Of two stores, it needs only one.
 func ReadShardOwner(ctx context.Context, bucket objectstore.Bucket, state *registry.State, name entry.ShardName) (objectstore.Owner, error) {
+	return objectstore.ReadAnyCopy(ctx, bucket, func(err error) bool { return err != nil }, func(ctx context.Context) (objectstore.Owner, error) {
+		return readShardOwner(ctx, bucket, state, name)
+	})
+}
+
+func readShardOwner(ctx context.Context, bucket objectstore.Bucket, state *registry.State, name entry.ShardName) (objectstore.Owner, error) {
 	definition, _ := state.GetShard(state.GetName())
 	ownership, err := objectstore.ReadOwnership(ctx, bucket, registryScope)
 	if err != nil || ownership.ShardID != definition.ID {
@@ -97,7 +103,7 @@ func (c Claimant) acquireOwnership(ctx context.Context, bucket objectstore.Bucke
 
 func (c Claimant) requireOwner(ctx context.Context, bucket objectstore.Bucket, ownership objectstore.Ownership, expected objectstore.Owner, mayTransfer bool) error {
 	if ownership.Owner == expected {
-		return nil
+		return ownership.CompleteCopies(ctx, bucket)
 	}
 	// An empty mount point has no record either.
 	err := objectstore.CheckCountry(ctx, bucket, c.Registry.GetCountry())

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -42,4 +43,31 @@ func TestOnlyTheLastHandoversHistoryOwnsTheStore(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFormerOwnerSeesAHandoverOfASecondStoreThatWasAddedLater(t *testing.T) {
+	t.Parallel()
+	country := logtest.NewCountryAtLevel(t, entry.FeatureLevelInitial, "nl")
+	first, second := testutil.Must(objectstore.Open("file://"+t.TempDir())), testutil.Must(objectstore.Open("file://"+t.TempDir()))
+	testutil.RequireNoError(t, errors.Join(objectstore.Claim(t.Context(), first, "nl"), objectstore.Claim(t.Context(), second, "nl")))
+	testutil.RequireNoError(t, Claimant{Registry: country.GetRegistry()}.CheckOwnership(t.Context(), first))
+	size := country.Configure(entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
+	former, mirror := Claimant{Registry: country.GetRegistry()}, objectstore.NewMirror(first, second)
+	testutil.RequireNoError(t, errors.Join(former.CheckOwnership(t.Context(), first), former.CheckOwnership(t.Context(), mirror)))
+
+	restored := Claimant{Registry: country.Registry.Recover(size, 7).CopyVerifier().GetRegistry()}
+	testutil.RequireNoError(t, restored.TakeOwnership(t.Context(), second))
+	if err := former.CheckOwnership(t.Context(), mirror); !errors.Is(err, objectstore.ErrNotOwner) {
+		t.Fatalf("CheckOwnership of the former owner returned %v, expected ErrNotOwner", err)
+	}
+	owner, err := ReadShardOwner(t.Context(), objectstore.NewMirror(unlistableBucket{first}, second), former.Registry, former.Registry.GetName())
+	if err != nil || owner.Epoch != restored.Registry.GetEpochNumber() {
+		t.Fatalf("without the first store, ReadShardOwner returned %v and %v, expected the restored epoch", owner, err)
+	}
+}
+
+type unlistableBucket struct{ objectstore.Bucket }
+
+func (unlistableBucket) List(context.Context, string) ([]objectstore.Object, error) {
+	return nil, context.DeadlineExceeded
 }

@@ -76,7 +76,7 @@ func addPostings(postings *index.Postings, record *Record) {
 }
 
 // addUnlistedPostings indexes each event with an unlisted spelling under epcis.HashUnlisted. A stub has no
-// key to derive that from, so these postings can differ between replicas, and no object has them.
+// key to derive that from, so these postings can differ between replicas, and no segment's object has them.
 func (l *recordLog) addUnlistedPostings(postings *index.Postings, record *Record) {
 	if record.Entry == nil || record.Rejected != nil {
 		return

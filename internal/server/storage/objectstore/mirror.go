@@ -118,6 +118,16 @@ func (m *mirror) Create(ctx context.Context, name string, content []byte) error 
 	return err
 }
 
+func (m *mirror) createWhereMissing(ctx context.Context, name string, content []byte) error {
+	err := m.checkMarkers(ctx)
+	for index := 0; index < len(m.stores) && err == nil; index++ {
+		if createErr := m.stores[index].Create(ctx, name, content); !errors.Is(createErr, fs.ErrExist) {
+			err = wrapStoreError(index, createErr)
+		}
+	}
+	return err
+}
+
 func (m *mirror) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	read := func(index int) ([]byte, error) {
 		data, err := m.stores[index].ReadRange(ctx, name, offset, length)
@@ -141,6 +151,10 @@ func (m *mirror) ReadRange(ctx context.Context, name string, offset, length int6
 }
 
 func (m *mirror) List(ctx context.Context, prefix string) ([]Object, error) {
+	if index, isSelected := ctx.Value(storeIndexKey{}).(int); isSelected {
+		objects, err := m.stores[index].List(ctx, prefix)
+		return objects, wrapStoreError(index, err)
+	}
 	var listings [2][]Object
 	err := m.runOnBoth(func(index int, store Bucket) (err error) {
 		listings[index], err = store.List(ctx, prefix)

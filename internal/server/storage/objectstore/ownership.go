@@ -50,6 +50,8 @@ type Ownership struct {
 	Owner
 	scope    string
 	sequence uint64
+	// lacksCopy is Object.LacksCopy of the record.
+	lacksCopy bool
 }
 
 // IsRecorded reports whether the scope has a record.
@@ -66,7 +68,7 @@ func ReadOwnership(ctx context.Context, bucket Bucket, scope string) (Ownership,
 	var last Object
 	for _, record := range records {
 		if sequence, err := strconv.ParseUint(strings.TrimPrefix(record.Name, prefix), 10, 63); err == nil && sequence > ownership.sequence {
-			last, ownership.sequence = record, sequence
+			last, ownership.sequence, ownership.lacksCopy = record, sequence, record.LacksCopy
 		}
 	}
 	if err != nil || last.Size == 0 || last.Size > maxOwnerBytes {
@@ -89,6 +91,20 @@ func (o Ownership) TransferTo(ctx context.Context, bucket Bucket, owner Owner) (
 		return o, fmt.Errorf("record the owner in %s: %w", getOwnerName(o.scope, o.sequence+1), err)
 	}
 	return ReadOwnership(ctx, bucket, o.scope)
+}
+
+// CompleteCopies gives the record to a store of a mirror that lacks it. A handover of that store alone
+// would otherwise get a lower number, which the former owner would ignore.
+func (o Ownership) CompleteCopies(ctx context.Context, bucket Bucket) error {
+	mirrored, isMirror := bucket.(*mirror)
+	if !isMirror || !o.lacksCopy {
+		return nil
+	}
+	content, err := json.Marshal(o.Owner)
+	if err == nil {
+		err = mirrored.createWhereMissing(ctx, getOwnerName(o.scope, o.sequence), content)
+	}
+	return err
 }
 
 // RequireOwner fails with ErrNotOwner unless o names expected.

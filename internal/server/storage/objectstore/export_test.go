@@ -1,0 +1,4 @@
+package objectstore
+
+// RunOnEachBucket serves the tests of packages that import this one.
+var RunOnEachBucket = runOnEachBucket
