@@ -62,10 +62,19 @@ Each of the two restarted views had one logical core, each attester two, and thr
 | States first | 21.9 | 106 | 4.4, 32 |
 | Load during the upload; also faster curve arithmetic and the node-wide batch rounds | 18.7 | 216 | 3.9, 28 |
 | No pause before the checkpoint's answer | 10.9 and 11.6 | 363 and 344 | 3.8, 20 and 4.0, 29 |
+| Rows in shared memory, and a replica waits for an announced chunk | 17.4 | 351 | 4.7, 25 |
 
-The two views of one run differed by up to 8 s, so the last two rows do not separate the gains of their changes. The faster view served after 11 s in the third row, and after 7 and 8 s in the last.
+The two views of one run differed by up to 8 s, so the last three rows do not separate the gains of their changes. In those four runs the faster view served after 11, 7, 8 and 11 s.
+The runs of 18.7 and 17.4 s are those in which relays sent about 2 GB, against 50 MB in the others: a view that relays the log has less of its core to spare.
 
-- **Receipts miss their target here.** Each replica spends about 5 s of CPU time on rebuilding chunks from deltas, now within 4 s, and the ten shared cores were 80% busy on average. That is the likely cause; nodes on their own machines were not measured.
+| Other single runs | All serve, s | Note |
+|---|---|---|
+| 480,000 rows, one replica, states first only | 5.5 | |
+| The same with ten times the history, and the changes of the fourth row | 4.5 | Ack p99 31 ms, and about 19 before the restart |
+| 16 views on 16 shared cores, 600,000 rows with inline payloads, 10,000 events/s | 6.1 | Replicas sent 36% of all bytes, the log included |
+
+- **Receipts miss their target here.** Their p99 is about 23 ms before the restart, and 200 to 465 ms during the first 4 s of the upload. Each replica spends about 5 s of CPU time on rebuilding chunks from deltas then,
+  and the ten shared cores were 80% busy on average. That is the likely cause; nodes on their own machines were not measured.
 - Prefetching payloads before hashing them cut an attester's work for the states from 2.7 to 2.4 µs a row (`BenchmarkStatePart`, medians of three on a busy machine).
 - A replica held its lock for requested checkpoints for a second after each attempt, even a follower that only redirected. Views that asked together lost 1 and 2 s. The pause now precedes a checkpoint, on the leader only.
 
