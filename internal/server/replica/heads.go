@@ -34,6 +34,8 @@ type HeadEffects struct {
 	// Head, if not nil, has a majority's signatures and covers only applied records. Successive heads
 	// never shrink, but concurrent callers may see them out of order.
 	Head *proof.Head
+	// HeadSequence increases with each Head, and so orders two heads of one size.
+	HeadSequence uint64
 }
 
 type signedHead struct {
@@ -56,6 +58,7 @@ type HeadCollector struct {
 	// heads holds each node's signed heads in ascending size, from the last published size on.
 	heads         map[NodeID][]signedHead
 	publishedSize uint64
+	headSequence  uint64
 	// signedSizes holds the size of each peer's latest signature.
 	signedSizes map[NodeID]uint64
 	times       headTimes
@@ -85,7 +88,14 @@ func (c *HeadCollector) SetPlacement(placement Placement, activeSet uint64, keys
 		return HeadEffects{}
 	}
 	c.needsRepublish = true
-	return HeadEffects{Messages: c.encodeLatest(true, c.listPeers()...), Head: c.publishNewest()}
+	return c.buildEffects(c.encodeLatest(true, c.listPeers()...), c.publishNewest())
+}
+
+func (c *HeadCollector) buildEffects(messages []Message, head *proof.Head) HeadEffects {
+	if head != nil {
+		c.headSequence++
+	}
+	return HeadEffects{Messages: messages, Head: head, HeadSequence: c.headSequence}
 }
 
 // AddLocal signs the head that this replica has applied and stored: after each Batch with records,
@@ -101,7 +111,7 @@ func (c *HeadCollector) AddLocal(size uint64, root entry.Hash) HeadEffects {
 	}
 	c.storeHead(c.config.Node, signedHead{size: size, root: root, signature: signature, isChecked: true})
 	// The peers' signatures may have arrived before this process had opened the shard.
-	return HeadEffects{Messages: c.encodeLatest(len(own) == 0, c.listPeers()...), Head: c.publishSize(size)}
+	return c.buildEffects(c.encodeLatest(len(own) == 0, c.listPeers()...), c.publishSize(size))
 }
 
 // Resend repeats the latest signature for a peer whose [Peer.Session] has changed.
@@ -178,7 +188,7 @@ func (m *HeadMessage) Deliver() HeadEffects {
 	}
 	if _, isKnown := c.keys[from]; isKnown && from != c.config.Node && head.size >= c.publishedSize {
 		c.storeHead(from, head)
-		effects.Head = c.publishSize(head.size)
+		effects = c.buildEffects(effects.Messages, c.publishSize(head.size))
 	}
 	return effects
 }

@@ -86,6 +86,30 @@ func TestBlockedTasksDelayOnlyTheirOwnStep(t *testing.T) {
 	})
 }
 
+func TestTasksThatKeepArrivingPassABlockedTask(t *testing.T) {
+	runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
+		const taskCount, arrivalInterval = 200, 50 * time.Microsecond
+		startRounds(s)
+		var runCount, flushedCount atomic.Int32
+		s.config.Flush = func() { flushedCount.Store(runCount.Load()) }
+		s.NewGroup().NewTask(func() { <-t.Context().Done() }).Start()
+		resumeTime := time.Now().Add(maxStepDuration)
+		for range taskCount {
+			group, startTime := s.NewGroup(), time.Now()
+			group.NewTask(func() {
+				if runCount.Add(1); time.Now().After(startTime) && time.Now().After(resumeTime) {
+					t.Errorf("a task waited for %s, until %s after maxStepDuration", time.Since(startTime), time.Since(resumeTime))
+				}
+				group.RequestFlush()
+			}).Start()
+			time.Sleep(arrivalInterval)
+		}
+		if runCount.Load() != taskCount || flushedCount.Load() != taskCount {
+			t.Fatalf("%d tasks ran and %d were flushed, expected %d", runCount.Load(), flushedCount.Load(), taskCount)
+		}
+	})
+}
+
 func TestAdmissionWaitsForARoundOnlyUnderLoad(t *testing.T) {
 	runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
 		var runCount, readDelay atomic.Int64

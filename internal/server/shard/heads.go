@@ -30,6 +30,8 @@ type headState struct {
 	size   uint64
 	note   []byte
 	onHead func(size uint64, note []byte)
+	// sequence is the replica.HeadEffects.HeadSequence of note.
+	sequence uint64
 	// signedSize is that of this replica's latest signature. While it exceeds size, advancedAt is when it first
 	// did, or when size last grew.
 	signedSize uint64
@@ -116,18 +118,26 @@ func (s *Runner) performHeadEffects(effects replica.HeadEffects) {
 	if s.sendMessages(FrameHead, effects.Messages); len(effects.Messages) > 0 {
 		s.tasks.RequestFlush()
 	}
-	if effects.Head == nil {
-		return
-	}
 	// Receipts leave last, so that this replica serves every position for which it has sent one.
-	defer s.queue.PublishHead(transport.NewReceiptHead(effects.Head, s.env.GetRegistry().GetPosition()))
-	note := effects.Head.Encode()
-	s.heads.mutex.Lock()
-	defer s.heads.mutex.Unlock()
-	// A head of the same size replaces one of a replica set that is about to end.
-	if effects.Head.Size >= s.heads.size {
-		s.heads.size, s.heads.note, s.heads.advancedAt = effects.Head.Size, note, time.Now()
-		s.heads.onHead(s.heads.size, note)
+	if effects.Head != nil && s.heads.replaceHead(effects) {
 		s.syncs.markDirty()
+		s.queue.PublishHead(transport.NewReceiptHead(effects.Head, s.env.GetRegistry().GetPosition()))
 	}
+}
+
+// replaceHead serves effects.Head, or returns false if a later head is served already. That one may have the
+// same size, and then replaces the signatures of a replica set that is about to end.
+func (h *headState) replaceHead(effects replica.HeadEffects) bool {
+	note := effects.Head.Encode()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if effects.HeadSequence < h.sequence {
+		return false
+	}
+	// The head that initializeHeads restored may be larger.
+	if h.sequence = effects.HeadSequence; effects.Head.Size >= h.size {
+		h.size, h.note, h.advancedAt = effects.Head.Size, note, time.Now()
+		h.onHead(h.size, note)
+	}
+	return true
 }
