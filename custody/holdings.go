@@ -168,6 +168,8 @@ type holdingsScan struct {
 	expandedParents map[string]bool
 	// linkedRows has the visited rows that count through a link or as a spelling, whatever holders they name.
 	linkedRows map[entry.KeyHash]struct{}
+	// requiredRows must be rebuilt before the last step.
+	requiredRows []entry.KeyHash
 	// holderTimes has the held keys between afterKey and endKey, which is empty while all fit.
 	holderTimes map[string]int64
 	endKey      string
@@ -226,7 +228,7 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 		s.stopScan()
 	}
 	if s.isComplete() && reader.HasPendingRows(s.shard) {
-		s.requireRebuiltRows(reader)
+		s.requireRebuiltRows(rows)
 	}
 	if s.isComplete() && (s.listsCandidates || len(s.changed) != 0) {
 		s.index.undo.addPosition(reader.Get(s.shard, nil).Position)
@@ -234,13 +236,37 @@ func (s *holdingsScan) runStep(reader *view.Reader) error {
 	return rows.err
 }
 
-// requireRebuiltRows adds a step after the rebuild of each row that may change the page. A rebuild gives a row no holder
+// requireRebuiltRows makes the page await the rebuild of each row that may change it. A rebuild gives a row no holder
 // or parent that it lacked before the erasure, except one that it has evicted or that a declaration has withdrawn.
-func (s *holdingsScan) requireRebuiltRows(reader *view.Reader) {
-	for _, term := range listPossibleHolderTerms(s.party) {
-		reader.RequireRows(s.shard, s.index.ListKeyHashes(term))
+// Where it can, it awaits no later tombstone, so that a long erasure does not starve the page.
+func (s *holdingsScan) requireRebuiltRows(rows *shardRows) {
+	switch {
+	case s.listsCandidates && s.requiredRows != nil:
+		// Any other row that has become pending since is listed as before, which covers what it will be.
+		rows.reader.RequireRows(s.shard, s.index.ListKeyHashes(withdrawalTerm))
+	case s.listsCandidates, s.index.aliasCount != 0:
+		// A rebuild can change the spelling under which the page lists a shipment.
+		s.requiredRows = s.listPendingRows(rows.reader)
+	default:
+		var keys []string
+		for _, keyHash := range s.listPendingRows(rows.reader) {
+			if key, _ := rows.getByKeyHash(keyHash); key != "" {
+				keys = append(keys, key)
+			} else {
+				s.requiredRows = append(s.requiredRows, keyHash)
+			}
+		}
+		s.visitChanges(rows, keys, true)
 	}
-	reader.RequireRows(s.shard, maps.Keys(s.linkedRows))
+	rows.reader.RequireRows(s.shard, slices.Values(s.requiredRows))
+}
+
+func (s *holdingsScan) listPendingRows(reader *view.Reader) []entry.KeyHash {
+	keyHashes := slices.Collect(maps.Keys(s.linkedRows))
+	for _, term := range listPossibleHolderTerms(s.party) {
+		keyHashes = s.index.appendListed(keyHashes, nil, term)
+	}
+	return slices.DeleteFunc(keyHashes, func(keyHash entry.KeyHash) bool { return !reader.IsPendingRow(s.shard, keyHash) })
 }
 
 // listPossibleHolderTerms returns the terms of the rows that have had a hand-over to party, or that may have dropped one or a link.
@@ -249,7 +275,7 @@ func listPossibleHolderTerms(party string) []string {
 }
 
 func (s *holdingsScan) startPage() {
-	s.linkedRows = map[entry.KeyHash]struct{}{}
+	s.linkedRows, s.requiredRows = map[entry.KeyHash]struct{}{}, nil
 	s.pending = s.index.appendListed(nil, s.history, holderPrefix+s.party)
 	s.pending = s.index.appendListed(s.pending, s.history, anyHolderTerm)
 	s.pending = s.index.appendListed(s.pending, s.history, evictedHolderPrefix+string(computeHolderBucket([]byte(s.party))))
@@ -283,7 +309,7 @@ func (s *holdingsScan) visitChanges(rows *shardRows, keys []string, mayHaveAnyHo
 	var stack []entry.KeyHash
 	expandedParents := map[string]bool{}
 	visitKey := func(key string, row view.Row) {
-		if s.history != nil {
+		if s.history != nil || mayHaveAnyHolder {
 			s.changed[key] = s.changed[key] || mayHaveAnyHolder
 		}
 		s.updatePage(rows, key, row)

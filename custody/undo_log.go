@@ -22,14 +22,25 @@ type undoLog struct {
 	// mutex orders concurrent readers of the frozen shard. The index's callbacks exclude them all.
 	mutex     sync.Mutex
 	intervals []undoInterval
+	// states has those of each row in ascending order of position.
+	states    map[entry.KeyHash][]undoState
 	byteCount int
 }
 
-// undoInterval has the states at position of the rows that changed before the next interval.
+// undoState is a row's state at the position of an undoInterval. It is nil if it may have erased content.
+type undoState struct {
+	position uint64
+	encoded  []byte
+}
+
+// undoStateOverheadBytes estimates the memory of an undoState without its encoding.
+const undoStateOverheadBytes = 96
+
+// undoInterval lists the rows that changed after position and before the next interval.
 type undoInterval struct {
 	position  uint64
 	startTime time.Time
-	states    map[entry.KeyHash][]byte
+	keyHashes []entry.KeyHash
 	byteCount int
 }
 
@@ -38,15 +49,24 @@ func (l *undoLog) addPosition(position uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.dropOldIntervals(); len(l.intervals) == 0 || l.intervals[len(l.intervals)-1].position != position {
-		l.intervals = append(l.intervals, undoInterval{position: position, states: map[entry.KeyHash][]byte{}})
+		l.intervals = append(l.intervals, undoInterval{position: position})
 	}
 	l.intervals[len(l.intervals)-1].startTime = time.Now()
 }
 
 func (l *undoLog) dropOldIntervals() {
 	for len(l.intervals) != 0 && (l.byteCount > maxUndoBytes || time.Since(l.intervals[0].startTime) > maxUndoAge) {
+		for _, keyHash := range l.intervals[0].keyHashes {
+			if states := l.states[keyHash]; states[0].position == l.intervals[0].position && len(states) == 1 {
+				delete(l.states, keyHash)
+			} else if states[0].position == l.intervals[0].position {
+				states[0], l.states[keyHash] = undoState{}, states[1:]
+			}
+		}
 		l.byteCount -= l.intervals[0].byteCount
-		l.intervals[0], l.intervals = undoInterval{}, l.intervals[1:]
+		if l.intervals[0], l.intervals = (undoInterval{}), l.intervals[1:]; len(l.intervals) == 0 {
+			l.states = nil
+		}
 	}
 }
 
@@ -55,30 +75,35 @@ func (l *undoLog) recordChange(change view.Change) {
 		return
 	}
 	if change.IsPending {
-		l.addState(change.KeyHash, unknownState)
+		l.addState(change.KeyHash, nil)
 	} else {
 		l.addState(change.KeyHash, change.OldState)
 	}
 }
 
-// unknownState stands for a state that may have erased content.
-var unknownState = []byte{}
-
-// addState copies state to the last interval, unless that has one for keyHash.
-func (l *undoLog) addState(keyHash entry.KeyHash, state []byte) {
-	if last := &l.intervals[len(l.intervals)-1]; last.states[keyHash] == nil {
-		byteCount := len(keyHash) + len(state)
-		last.states[keyHash], last.byteCount, l.byteCount = bytes.Clone(state), last.byteCount+byteCount, l.byteCount+byteCount
+// addState copies encoded to the last interval, unless that has a state of keyHash. It returns the row's states.
+func (l *undoLog) addState(keyHash entry.KeyHash, encoded []byte) []undoState {
+	last, states := &l.intervals[len(l.intervals)-1], l.states[keyHash]
+	if len(states) != 0 && states[len(states)-1].position == last.position {
+		return states
 	}
+	if l.states == nil {
+		l.states = map[entry.KeyHash][]undoState{}
+	}
+	states = append(states, undoState{last.position, bytes.Clone(encoded)})
+	l.states[keyHash], last.keyHashes = states, append(last.keyHashes, keyHash)
+	byteCount := undoStateOverheadBytes + len(encoded)
+	last.byteCount, l.byteCount = last.byteCount+byteCount, l.byteCount+byteCount
+	return states
 }
 
-// recordErasure drops the states of keyHash.
+// recordErasure makes the states of keyHash unknown at all positions so far.
 func (l *undoLog) recordErasure(keyHash entry.KeyHash) {
-	for _, interval := range l.intervals {
-		delete(interval.states, keyHash)
-	}
 	if len(l.intervals) != 0 {
-		l.addState(keyHash, unknownState)
+		states := l.addState(keyHash, nil)
+		for index := range states {
+			states[index].encoded = nil
+		}
 	}
 }
 
@@ -86,15 +111,12 @@ func (l *undoLog) recordErasure(keyHash entry.KeyHash) {
 func (l *undoLog) findState(keyHash entry.KeyHash, position uint64) []byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	start := slices.IndexFunc(l.intervals, func(interval undoInterval) bool { return interval.position == position })
-	if start < 0 {
+	if !slices.ContainsFunc(l.intervals, func(interval undoInterval) bool { return interval.position == position }) {
 		return nil
 	}
-	for _, interval := range l.intervals[start:] {
-		if state := interval.states[keyHash]; len(state) != 0 {
-			return bytes.Clone(state)
-		} else if state != nil {
-			break
+	for _, state := range l.states[keyHash] {
+		if state.position >= position {
+			return bytes.Clone(state.encoded)
 		}
 	}
 	return nil

@@ -19,11 +19,11 @@ type hiddenRows struct {
 	rebuilt []entry.KeyHash
 
 	mutex sync.RWMutex
-	// rows maps each row to a channel that its removal closes. emptied is closed with the last.
+	// rows maps each row to a channel that its removal closes, or to nil until a reader waits. emptied is closed with the last.
 	rows    map[entry.KeyHash]chan struct{}
 	emptied chan struct{}
 	// requested has the rows that readers have begun to wait for since the last takeRequested.
-	requested map[entry.KeyHash]struct{}
+	requested []entry.KeyHash
 }
 
 func (h *hiddenRows) hideRow(keyHash entry.KeyHash) {
@@ -32,7 +32,7 @@ func (h *hiddenRows) hideRow(keyHash entry.KeyHash) {
 	if h.rows == nil {
 		h.rows, h.emptied = map[entry.KeyHash]chan struct{}{}, make(chan struct{})
 	}
-	h.rows[keyHash] = make(chan struct{})
+	h.rows[keyHash] = nil
 	h.rowCount.Add(1)
 }
 
@@ -46,7 +46,9 @@ func (h *hiddenRows) showRebuilt() {
 	defer h.mutex.Unlock()
 	h.removalCount.Add(1)
 	for _, keyHash := range h.rebuilt {
-		close(h.rows[keyHash])
+		if rebuilt := h.rows[keyHash]; rebuilt != nil {
+			close(rebuilt)
+		}
 		delete(h.rows, keyHash)
 	}
 	h.rowCount.Store(int64(len(h.rows)))
@@ -56,38 +58,37 @@ func (h *hiddenRows) showRebuilt() {
 	}
 }
 
-// findRow returns a channel that is closed when the row is visible again, or nil if it is visible.
-func (h *hiddenRows) findRow(keyHash entry.KeyHash) <-chan struct{} {
+func (h *hiddenRows) hasRow(keyHash entry.KeyHash) bool {
 	if h.rowCount.Load() == 0 {
-		return nil
+		return false
 	}
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
+	_, isHidden := h.rows[keyHash]
+	return isHidden
+}
+
+// requestRow returns a channel that is closed when the row is visible again, or nil if it is visible. It gives the row's rebuild priority.
+func (h *hiddenRows) requestRow(keyHash entry.KeyHash) <-chan struct{} {
+	if !h.hasRow(keyHash) {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if rebuilt, isHidden := h.rows[keyHash]; isHidden && rebuilt == nil {
+		h.rows[keyHash], h.requested = make(chan struct{}), append(h.requested, keyHash)
+	}
 	return h.rows[keyHash]
 }
 
-// requestRow is findRow for a reader that will wait. It gives the row's rebuild priority.
-func (h *hiddenRows) requestRow(keyHash entry.KeyHash) <-chan struct{} {
-	rebuilt := h.findRow(keyHash)
-	if rebuilt != nil {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if h.requested == nil {
-			h.requested = map[entry.KeyHash]struct{}{}
-		}
-		h.requested[keyHash] = struct{}{}
-	}
-	return rebuilt
-}
-
-func (h *hiddenRows) takeRequested() (requested map[entry.KeyHash]struct{}) {
+func (h *hiddenRows) takeRequested() (requested []entry.KeyHash) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	requested, h.requested = h.requested, nil
 	return requested
 }
 
-// findAny is findRow for all rows.
+// findAny returns a channel that is closed when all rows are visible, or nil if they are.
 func (h *hiddenRows) findAny() <-chan struct{} {
 	if h.rowCount.Load() == 0 {
 		return nil

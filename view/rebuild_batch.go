@@ -46,7 +46,7 @@ func (t *table) takeBatch(previousSize int) []*pendingRow {
 	if previousSize > 1 {
 		q.batchCount--
 	}
-	for keyHash := range t.hidden.takeRequested() {
+	for _, keyHash := range t.hidden.takeRequested() {
 		if pending := q.rows[keyHash]; pending != nil && !pending.isRequested {
 			pending.isRequested, q.requested = true, append(q.requested, pending)
 		}

@@ -123,7 +123,7 @@ func (t *table) endRebuild(keyHash entry.KeyHash) {
 		t.rebuilds.stopRow(pending)
 		delete(t.rebuilds.rows, keyHash)
 		t.hidden.markRebuilt(keyHash)
-		if t.hiddenStubs.findRow(keyHash) != nil {
+		if t.hiddenStubs.hasRow(keyHash) {
 			t.hiddenStubs.markRebuilt(keyHash)
 		}
 	}

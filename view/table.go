@@ -274,7 +274,7 @@ func (t *table) changeRows(servedPosition uint64, change func(servedPosition uin
 }
 
 func (t *table) notifyIndex(oldRow, newRow *snapshot.Row) {
-	isPending := t.hidden.findRow(oldRow.KeyHash) != nil
+	isPending := t.hidden.hasRow(oldRow.KeyHash)
 	hasLostKey := len(oldRow.Key) != 0 && len(newRow.Key) == 0
 	if (hasLostKey || oldRow.FirstPosition != newRow.FirstPosition) && len(oldRow.State) != 0 && len(newRow.State) != 0 {
 		// All of the row's events are erased, or the key lost its row and got another since the last commit.
