@@ -1,0 +1,38 @@
+# Queries of old shards
+
+## Problem
+
+A key can have its row in one shard and its hand-over in an expired row of another. So `holdings` of several old shards searched each for all keys of the others, at every call:
+19 to 25 s for three shards of 100,000 rows. Benchmarks missed it, because their shards were new.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep a compact row of every expired shipment | Not built. It would delete all history reads, but memory, snapshots and starts would grow with the history until rows can be non-resident. |
+| A filter of expired keys in the snapshot | Not built. It also grows with the history. |
+| A join index in a view that has all of the shards (chosen) | Memory only for needed keys. Each key is searched once, new ones in the background. |
+| Build that index at every view's start | Only with `--index-holdings`. For three shards of 300,000 SSCCs it cost the nodes over 940 CPU seconds, which no restart of many views can afford. |
+
+The index also records where a needed key is absent, so that `get` and `holdings` search no other shard for it. The search at each call remains for shards in separate views, so no history-reading code became unneeded.
+
+## Measurements
+
+`BenchmarkQueriesOfOldShards`, one run of each, with data in tmpfs. **The machine had a load average of 70 to 170 on 32 cores**, which made an unindexed `get` take 11 to 13 ms in place of 4.8.
+
+| Rows and expired rows in each of three shards | First `holdings` | Later, p50 | `get` afterwards, p50 |
+|---|---|---|---|
+| 300,000 and 300,000 | 501 s | 400 ms | 0.46 ms |
+| 30,000 and 300,000 | 24 s | 237 ms | 1.4 ms |
+| 300,000 and 3,000,000 | Failed with `no_quorum` | | |
+
+The earlier code did not finish the first case's setup and two calls in 150 s on 8 idle cores, nor did this one.
+
+I expected the first call to take about as long as one earlier call had at 100,000 rows. Of the CPU in a profile, 71% was the nodes' index lookups, since each spelling of each key loads a page of each run.
+A bit filter for the postings in memory gained little: one shard's first call went from 14.4 to 13.4 s.
+
+Still open: filters for local runs, searching only canonical keys where a shard never admitted others, and serving the expired states of a party's candidates from the index, which each call still reads.
+
+## Old shards in benchmarks
+
+A node's `initial_log_age` backdates a new shard up to its first requested checkpoint, which then expires rows as a real day would. Shortening the retention would have measured another view.
