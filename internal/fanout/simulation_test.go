@@ -37,6 +37,8 @@ const (
 	pageInterval = 10 * time.Millisecond
 	pageBytes    = 240_000 / byteScale
 	replicaCount = 3
+	// catchUpFactor is the number of batches that a trailing replica applies for each new one.
+	catchUpFactor = 5
 )
 
 var defaultSeed = flag.Uint64("seed", 1, "seed of the simulations that name none")
@@ -53,6 +55,8 @@ type simulation struct {
 	goroutines sync.WaitGroup
 	replicas   []*process
 	views      []*process
+	// backlogs holds the batches that each replica's latest process has yet to apply.
+	backlogs [replicaCount]backlog
 
 	mutex sync.Mutex
 	// pages and publishTimes are indexed by position.
@@ -62,6 +66,11 @@ type simulation struct {
 	// onFrame, if set, may change or drop each frame that a source writes.
 	onFrame    func(from *process, to netip.Addr, frame []byte) []byte
 	revokedKey entry.PublicKey
+}
+
+type backlog struct {
+	replica *process
+	batches []batch.Verified
 }
 
 // process is a replica or a view, alone on its machine.
@@ -102,7 +111,7 @@ func runSeededSimulation(t *testing.T, seed uint64, viewCount int, scenario func
 		s.state, s.network.ByteScale = s.log.CopyVerifier(), byteScale
 		s.pages, s.publishTimes = make([][]byte, s.log.GetPosition()+1), make([]time.Time, s.log.GetPosition()+1)
 		for index := range replicaCount {
-			s.replicas = append(s.replicas, s.startProcess(index, true))
+			s.replicas = append(s.replicas, s.startProcess(s.network.AddMachine(), index, true))
 		}
 		for range viewCount {
 			s.startView()
@@ -133,12 +142,12 @@ func (s *simulation) authorize(_ context.Context, peer transport.Peer) (err erro
 	return err
 }
 
-func (s *simulation) startProcess(index int, isReplica bool) *process {
-	p := &process{simulation: s, Machine: s.network.AddMachine(), index: index, delays: map[uint64]time.Duration{}}
+func (s *simulation) startProcess(machine *simnet.Machine, index int, isReplica bool) *process {
+	p := &process{simulation: s, Machine: machine, index: index, delays: map[uint64]time.Duration{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	options := feed.Options{Admit: s.authorize, Authorize: s.authorize, RetentionBytes: 128 << 20 / byteScale}
 	if isReplica {
-		options.Replica = p
+		options.Replica, s.backlogs[index].replica = p, p
 	}
 	p.server = feed.NewServer(feed.DefaultEgressBytesPerSecond / byteScale)
 	p.feed = p.server.AddFeed(s.log.Name, options)
@@ -216,7 +225,7 @@ func (p *process) GetSetIndex() (int, int) { return p.index, replicaCount }
 func (s *simulation) startView() { s.startViewAt(s.state.GetPosition(), true) }
 
 func (s *simulation) startViewAt(position uint64, acceptsConnections bool) {
-	p := s.startProcess(len(s.views), false)
+	p := s.startProcess(s.network.AddMachine(), len(s.views), false)
 	s.views = append(s.views, p)
 	p.position.Store(position)
 	options := subscriber.Options{
@@ -278,11 +287,20 @@ func (s *simulation) publishPage(byteCount int) uint64 {
 	s.update(func() {
 		s.pages, s.publishTimes = append(s.pages, entry.AppendRecord(nil, builder.GetBatch().GetRecords()[0].Record)), append(s.publishTimes, time.Now())
 	})
-	for _, replica := range s.replicas {
-		replica.feed.AddBatch(builder.GetBatch())
-		replica.feed.PublishHead(record.Position)
+	for index := range s.backlogs {
+		s.backlogs[index].addBatch(builder.GetBatch())
 	}
 	return record.Position
+}
+
+// addBatch queues added, and applies up to catchUpFactor batches unless the replica is stopped.
+func (b *backlog) addBatch(added batch.Verified) {
+	b.batches = append(b.batches, added)
+	for count := 0; count < catchUpFactor && len(b.batches) > 0 && b.replica.ctx.Err() == nil; count++ {
+		b.replica.feed.AddBatch(b.batches[0])
+		b.replica.feed.PublishHead(b.batches[0].GetRecords()[0].Position)
+		b.batches = b.batches[1:]
+	}
 }
 
 // publishPages runs the busiest shard's load, and returns its positions.

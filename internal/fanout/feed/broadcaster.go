@@ -47,23 +47,24 @@ type broadcaster struct {
 
 func (b *broadcaster) initialize(feed *Feed) {
 	b.feed, b.hasNewMembers = feed, wait.NewSignal()
-	b.memberSet = memberSet{shard: feed.shard, budget: feed.server.budget, members: map[uint64]*member{}}
+	b.memberSet = memberSet{shard: feed.shard, budget: feed.server.budget, members: map[uint64]*member{}, machineMemberCounts: map[string]int{}}
 }
 
 // serveMember keeps conn's peer in the trees until it leaves or may no longer read.
-func (b *broadcaster) serveMember(ctx context.Context, conn *transport.Conn, offer *api.RelayOffer) error {
+func (b *broadcaster) serveMember(ctx context.Context, conn *transport.Conn, request *api.TailRequest) error {
 	if b.feed.options.Replica == nil {
 		return entry.Errorf(entry.CodeInvalidArgument, "a relay of shard %s has no trees; join a replica's", b.feed.shard)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	joined := newMember(conn.Peer, offer, b.feed.getCounters().position+1, cancel)
+	joined := newMember(conn.Peer, request.RelayOffer, b.feed.getCounters().position+1, cancel)
+	joined.verifiedPosition.Store(max(request.FromPosition, 1) - 1)
 	b.changeMembers(func() { b.memberSet.addMember(joined) })
 	defer b.changeMembers(func() { b.memberSet.removeMember(joined) })
 	go func() {
 		defer cancel(nil)
 		for report := new(api.TreeReport); conn.ReadMessage(transport.FrameTreeReport, report) == nil; report = new(api.TreeReport) {
-			joined.report.Store(report)
+			joined.storeReport(report)
 		}
 	}()
 	for {
@@ -105,13 +106,19 @@ func (b *broadcaster) sendWhileMembersRemain(next uint64) {
 		pages := b.feed.listPages(next, math.MaxInt)
 		b.mutex.Lock()
 		b.memberSet.removeUnauthorized(func(peer transport.Peer) error { return b.feed.options.Authorize(b.feed.ctx, peer) })
+		pages, next = b.memberSet.skipDeliveredPages(pages, next, b.feed.getCounters().position)
 		// Lone pages use no tree, and tell nothing about one.
 		if slices.ContainsFunc(pages, func(added *page) bool { return added.isStriped }) {
 			if position, isDue := detector.getDuePosition(time.Now()); isDue {
 				b.memberSet.penalizeStalledMembers(trees, position)
 			}
 		}
-		b.memberSet.reshapeTrees(trees, own, next-1)
+		// Trees without fragments would only occupy relays, and would change with each member that reconnects.
+		if b.memberSet.hasCaughtUp {
+			b.memberSet.reshapeTrees(trees, own, next-1)
+		} else {
+			detector.duePosition = 0
+		}
 		epoch := b.memberSet.epoch
 		isRunning = len(b.memberSet.members) > 0
 		b.isRunning = isRunning

@@ -51,6 +51,8 @@ type member struct {
 	report        atomic.Pointer[api.TreeReport]
 	assignment    atomic.Pointer[api.TreeAssignment]
 	hasAssignment wait.Signal
+	// verifiedPosition is that of the latest report, and earlierVerifiedPosition that of the one before.
+	verifiedPosition, earlierVerifiedPosition atomic.Uint64
 
 	// The rest belongs to the memberSet.
 	id, machineHash uint64
@@ -68,6 +70,11 @@ func newMember(peer transport.Peer, offer *api.RelayOffer, firstPosition uint64,
 	}
 }
 
+func (m *member) storeReport(report *api.TreeReport) {
+	m.report.Store(report)
+	m.earlierVerifiedPosition.Store(m.verifiedPosition.Swap(report.VerifiedPosition))
+}
+
 func (m *member) hasReceived(treeIndex int, position uint64) bool {
 	positions := m.report.Load().GetPositions()
 	return m.movedAt[treeIndex] >= position || treeIndex < len(positions) && positions[treeIndex] >= position
@@ -82,6 +89,10 @@ type memberSet struct {
 	// epoch counts the removals.
 	epoch        uint64
 	needsReshape bool
+	// machineMemberCounts has the number of members on each machine.
+	machineMemberCounts map[string]int
+	// hasCaughtUp is false while most machines have verified records that the replica lacks.
+	hasCaughtUp bool
 }
 
 func (s *memberSet) addMember(added *member) {
@@ -89,11 +100,15 @@ func (s *memberSet) addMember(added *member) {
 	s.lastID++
 	added.id, added.machineHash = s.lastID, binary.BigEndian.Uint64(sum[:])
 	s.members[added.id], s.needsReshape = added, true
+	s.machineMemberCounts[added.machine]++
 }
 
 func (s *memberSet) removeMember(removed *member) {
 	if s.members[removed.id] != nil {
 		delete(s.members, removed.id)
+		if s.machineMemberCounts[removed.machine]--; s.machineMemberCounts[removed.machine] == 0 {
+			delete(s.machineMemberCounts, removed.machine)
+		}
 		s.epoch, s.needsReshape = s.epoch+1, true
 	}
 }

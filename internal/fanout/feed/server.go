@@ -111,7 +111,7 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	defer context.AfterFunc(feed.ctx, cancel)()
 	switch {
 	case request.JoinsTrees:
-		err = feed.broadcaster.serveMember(ctx, conn, request.RelayOffer)
+		err = feed.broadcaster.serveMember(ctx, conn, &request)
 	case request.TreeId != 0:
 		err = s.Stripes.ServeChild(ctx, conn, stripe.Key{Shard: feed.shard, TreeID: request.TreeId}, request.FromPosition, feed.options.AuthorizeChild, &s.sentBytes)
 	default:

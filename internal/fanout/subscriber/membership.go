@@ -94,8 +94,9 @@ type membership struct {
 	*stripeReceiver
 	replica       Source
 	majorityCount int
-	// trees are those of the first assignment.
-	trees []*treeNode
+	// trees are those of the first assignment. Other goroutines may read them once hasTrees is set.
+	trees    []*treeNode
+	hasTrees atomic.Bool
 	// ownStripes are this membership's bits of relayedStripes.
 	ownStripes uint64
 }
@@ -114,8 +115,13 @@ type treeNode struct {
 }
 
 func (m *membership) readAssignments(ctx context.Context) error {
-	conn, err := m.openStream(ctx, m.replica, treeDialTimeout, &api.TailRequest{JoinsTrees: true, RelayOffer: m.options.Offer})
+	conn, err := m.openStream(ctx, m.replica, treeDialTimeout, &api.TailRequest{JoinsTrees: true, FromPosition: m.verifiedPosition.Load() + 1, RelayOffer: m.options.Offer})
+	if err != nil {
+		return err
+	}
 	defer m.setRelayedStripes(0)
+	// A replica that trails its members assigns no trees, and needs their reports to detect that it has caught up.
+	m.goroutines.Go(func() { m.sendReports(ctx, conn) })
 	for err == nil {
 		var assignment api.TreeAssignment
 		if err := conn.ReadMessage(transport.FrameTreeAssignment, &assignment); err != nil {
@@ -128,7 +134,7 @@ func (m *membership) readAssignments(ctx context.Context) error {
 				m.trees = append(m.trees, node)
 			}
 			m.neededLinkCount.Store(int64(m.majorityCount * len(m.trees)))
-			m.goroutines.Go(func() { m.sendReports(ctx, conn) })
+			m.hasTrees.Store(true)
 		}
 		err = m.applyAssignment(ctx, &assignment)
 	}
@@ -217,6 +223,21 @@ func (m *membership) handleFragment(payload []byte, link *parentLink) error {
 	return m.addFragment(&fragment, link)
 }
 
+// listTreePositions returns TreeReport.Positions. A paused stripe counts as having reached newestPosition.
+func (m *membership) listTreePositions(newestPosition uint64) (positions []uint64) {
+	if !m.hasTrees.Load() {
+		return nil
+	}
+	for _, node := range m.trees {
+		position := node.position.Load()
+		if m.isPaused(node) {
+			position = max(newestPosition, m.announcedPosition.Load())
+		}
+		positions = append(positions, position)
+	}
+	return positions
+}
+
 // sendReports leaves a failed write to the connection's reader.
 func (m *membership) sendReports(ctx context.Context, conn *transport.Conn) {
 	var sent *api.TreeReport
@@ -224,15 +245,9 @@ func (m *membership) sendReports(ctx context.Context, conn *transport.Conn) {
 	for wait.Sleep(ctx, transport.TreeReportInterval) {
 		report := &api.TreeReport{
 			NewestPosition:   max(m.queue.getState().position, m.newestPosition.Load()),
-			BusyMicroseconds: m.busyMicroseconds.Load(), RelayedStripes: m.relayedStripes.Load(),
+			BusyMicroseconds: m.busyMicroseconds.Load(), RelayedStripes: m.relayedStripes.Load(), VerifiedPosition: m.verifiedPosition.Load(),
 		}
-		for _, node := range m.trees {
-			position := node.position.Load()
-			if m.isPaused(node) {
-				position = max(report.NewestPosition, m.announcedPosition.Load())
-			}
-			report.Positions = append(report.Positions, position)
-		}
+		report.Positions = m.listTreePositions(report.NewestPosition)
 		if proto.Equal(report, sent) && time.Since(sentAt) < maxReportInterval {
 			continue
 		}

@@ -37,7 +37,8 @@ type TailRequest struct {
 	FailedRelays []string `protobuf:"bytes,6,rep,name=failed_relays,json=failedRelays,proto3" json:"failed_relays,omitempty"`
 	// The first TailMode.
 	ReceivesStripes bool `protobuf:"varint,7,opt,name=receives_stripes,json=receivesStripes,proto3" json:"receives_stripes,omitempty"`
-	// Join the replica's trees instead. The stream then carries TreeAssignment and TreeReport frames.
+	// Join the replica's trees instead. The stream then carries TreeAssignment and TreeReport frames,
+	// and from_position follows the member's last verified position.
 	JoinsTrees bool `protobuf:"varint,8,opt,name=joins_trees,json=joinsTrees,proto3" json:"joins_trees,omitempty"`
 	// Receive this tree's fragments instead, from the parent that a TreeAssignment names.
 	TreeId        uint64 `protobuf:"fixed64,9,opt,name=tree_id,json=treeId,proto3" json:"tree_id,omitempty"`
@@ -497,8 +498,10 @@ type TreeReport struct {
 	RelayedStripes uint64 `protobuf:"varint,3,opt,name=relayed_stripes,json=relayedStripes,proto3" json:"relayed_stripes,omitempty"`
 	// The highest position of any page or fragment that it has received.
 	NewestPosition uint64 `protobuf:"varint,4,opt,name=newest_position,json=newestPosition,proto3" json:"newest_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last position that it has verified. A replica does not stripe what most machines have.
+	VerifiedPosition uint64 `protobuf:"varint,5,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TreeReport) Reset() {
@@ -555,6 +558,13 @@ func (x *TreeReport) GetRelayedStripes() uint64 {
 func (x *TreeReport) GetNewestPosition() uint64 {
 	if x != nil {
 		return x.NewestPosition
+	}
+	return 0
+}
+
+func (x *TreeReport) GetVerifiedPosition() uint64 {
+	if x != nil {
+		return x.VerifiedPosition
 	}
 	return 0
 }
@@ -651,13 +661,14 @@ const file_chainlog_v1_tail_proto_rawDesc = "" +
 	"\tTreeChild\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +
-	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\xa9\x01\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\xd6\x01\n" +
 	"\n" +
 	"TreeReport\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12+\n" +
 	"\x11busy_microseconds\x18\x02 \x01(\x04R\x10busyMicroseconds\x12'\n" +
 	"\x0frelayed_stripes\x18\x03 \x01(\x04R\x0erelayedStripes\x12'\n" +
-	"\x0fnewest_position\x18\x04 \x01(\x04R\x0enewestPosition\"P\n" +
+	"\x0fnewest_position\x18\x04 \x01(\x04R\x0enewestPosition\x12+\n" +
+	"\x11verified_position\x18\x05 \x01(\x04R\x10verifiedPosition\"P\n" +
 	"\fStripeDemand\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPositionB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
