@@ -102,31 +102,26 @@ func (b *broadcaster) sendWhileMembersRemain(next uint64) {
 	defer idleTimer.Stop()
 	for isRunning, isIdle := true, false; isRunning; {
 		changed, own := b.feed.changed.GetChannel(), getPlacement(b.feed.options.Replica)
-		// The members are checked after the pages were chosen, so the epoch reflects every revocation in them.
 		pages := b.feed.listPages(next, math.MaxInt)
 		b.mutex.Lock()
-		b.memberSet.removeUnauthorized(func(peer transport.Peer) error { return b.feed.options.Authorize(b.feed.ctx, peer) })
 		pages, next = b.memberSet.skipDeliveredPages(pages, next, b.feed.getCounters().position)
-		// Lone pages use no tree, and tell nothing about one.
-		if slices.ContainsFunc(pages, func(added *page) bool { return added.isStriped }) {
-			if position, isDue := detector.getDuePosition(time.Now()); isDue {
-				b.memberSet.penalizeStalledMembers(trees, position)
-			}
-		}
-		// Trees without fragments would only occupy relays, and would change with each member that reconnects.
-		if b.memberSet.hasCaughtUp {
-			b.memberSet.reshapeTrees(trees, own, next-1)
-		} else {
-			detector.duePosition = 0
-		}
-		epoch := b.memberSet.epoch
 		isRunning = len(b.memberSet.members) > 0
 		b.isRunning = isRunning
 		b.mutex.Unlock()
 
+		// The members are checked after the pages were chosen, so the epoch reflects every revocation in them.
+		// Pages that only extend the open group need no check yet.
+		hasStripedPages, sentPosition := slices.ContainsFunc(pages, func(added *page) bool { return added.isStriped }), next-1
+		updateEpoch := sync.OnceValue(func() uint64 { return b.updateTrees(trees, own, &detector, hasStripedPages, sentPosition) })
+		if !hasStripedPages {
+			updateEpoch()
+		}
 		send := func() {
+			if group.last <= detector.position {
+				return
+			}
 			// A group that does not encode reaches the subscribers by their repair.
-			if group.last > detector.position && own.firstStripe >= 0 && group.addFragments(trees, own, epoch) == nil {
+			if epoch := updateEpoch(); own.firstStripe >= 0 && group.addFragments(trees, own, epoch) == nil {
 				detector.position = group.last
 			}
 		}
@@ -149,6 +144,26 @@ func (b *broadcaster) sendWhileMembersRemain(next uint64) {
 			}
 		}
 	}
+}
+
+// updateTrees removes the members that may no longer read, reshapes trees, and returns the epoch.
+func (b *broadcaster) updateTrees(trees []*tree, own placement, detector *stallDetector, hasStripedPages bool, sentPosition uint64) uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.memberSet.removeUnauthorized(func(peer transport.Peer) error { return b.feed.options.Authorize(b.feed.ctx, peer) })
+	// Trees without fragments would only occupy relays, and would change with each member that reconnects.
+	if !b.memberSet.hasCaughtUp {
+		detector.duePosition = 0
+		return b.memberSet.epoch
+	}
+	// Lone pages use no tree, and tell nothing about one.
+	if hasStripedPages {
+		if position, isDue := detector.getDuePosition(time.Now()); isDue {
+			b.memberSet.penalizeStalledMembers(trees, position)
+		}
+	}
+	b.memberSet.reshapeTrees(trees, own, sentPosition)
+	return b.memberSet.epoch
 }
 
 // stallDetector tells when to check the members, and which position they should have by then.
