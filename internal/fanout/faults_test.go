@@ -59,7 +59,6 @@ func TestFailedRelaysDelayNoOtherView(t *testing.T) {
 			})
 		})
 	}
-	// Of the seeds below 100, 1, 66 and 70 meet the known issue of the next test.
 	for _, seed := range []uint64{2, 3} {
 		t.Run(fmt.Sprint("slow with seed ", seed), func(t *testing.T) {
 			runSeededSimulation(t, seed, viewCount, func(s *simulation) { s.requireUnnoticedFault(s.limitTwoRelays()...) })
@@ -81,11 +80,9 @@ func TestReplacementOfSlowRelaysOverloadsNoView(t *testing.T) {
 		})
 		positions := s.publishAndCheckCopies()
 		s.update(func() { s.onFrame = nil })
-		var err error
-		if delay := slices.Max(s.listSlowestDelays(positions, slow...)); delay > stripedDelay {
-			err = fmt.Errorf("a page took %s to reach a view; overloaded relay: %t, below 250 ms: %t", delay, hasOverloadedRelay, delay < 250*time.Millisecond)
+		if s.requireMaxDelay(stripedDelay, positions, slow...); hasOverloadedRelay {
+			s.t.Errorf("a view relayed more than %d stripes", spareStripeCount)
 		}
-		testutil.ExpectFailure(s.t, "overloaded relay: true, below 250 ms: true", err)
 	})
 }
 

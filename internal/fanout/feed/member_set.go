@@ -122,30 +122,6 @@ func (s *memberSet) removeUnauthorized(authorize func(transport.Peer) error) {
 	}
 }
 
-// penalizeStalledMembers penalizes both ends of each edge at which a stripe stops short of position. A member
-// that has a penalty causes none, so that one faulty member cannot displace every relay.
-func (s *memberSet) penalizeStalledMembers(trees []*tree, position uint64) {
-	now := time.Now()
-	s.updateLoads(now)
-	// The order matters, since a penalty keeps a member from causing one.
-	for _, id := range slices.Sorted(maps.Keys(s.members)) {
-		current := s.members[id]
-		wasUnpenalized := now.Sub(current.stalledAt) >= penaltyDuration
-		for index, checked := range trees {
-			parent := s.members[checked.Parents[current.id]]
-			if _, isAttached := checked.Parents[current.id]; !isAttached || current.hasReceived(index, position) || parent != nil && !parent.hasReceived(index, position) {
-				continue
-			}
-			// A member that reports nothing newer in any stripe is itself paused or cut off.
-			if current.stalledAt = now; wasUnpenalized && parent != nil && current.report.Load().GetNewestPosition() >= position {
-				parent.stalledAt = now
-			}
-		}
-	}
-	// Penalties also expire.
-	s.needsReshape = true
-}
-
 var hashSeed = maphash.MakeSeed()
 
 // reshapeTrees sends each member its edges, if they or the epoch have changed. position is the last one that was sent.
