@@ -26,5 +26,5 @@ The simulation charges no CPU for a fragment. It reproduces the traffic, but not
 ## Replacing slow relays
 
 A stalled edge penalized both ends. Two slow relays thus penalized up to 16 children, of which many relayed other stripes, and several trees took the same substitutes at once.
-Now only the parent is penalized if its edges to most machines stall. Seeds 1, 66 and 70 took about 100 ms a page; they now take at most 9.7, as do seeds 2 to 14.
+Now only the parent is penalized if its edges to most machines stall. Seeds 1, 66 and 70 took about 100 ms a page; they now take at most 9.7, as do seeds 2 to 30.
 The cost: machines that are most of a relay's children can displace it without a penalty of their own.
