@@ -26,6 +26,7 @@ The index also records where a needed key is absent, so that `get` and `holdings
 | 30,000 and 300,000 | 24 s | 237 ms | 1.4 ms |
 | 300,000 and 3,000,000 | Failed with `no_quorum` | | |
 
+On 8 idle cores, the second case took 8.3 s at first and then 58 ms over HTTP (120 ms for the command), and `get` 0.61 ms (58 ms for the command).
 The earlier code did not finish the first case's setup and two calls in 150 s on 8 idle cores, nor did this one.
 
 I expected the first call to take about as long as one earlier call had at 100,000 rows. Of the CPU in a profile, 71% was the nodes' index lookups, since each spelling of each key loads a page of each run.
