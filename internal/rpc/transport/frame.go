@@ -117,6 +117,8 @@ type Conn struct {
 	writeMutex sync.Mutex
 	// sending is set while bytes wait for the peer of an accepted connection. writeMutex guards it.
 	sending *budget.Lease
+	// flushingBytes is what a Flush in progress sends. writeMutex guards it.
+	flushingBytes int
 
 	// header holds the first headerCount bytes of the next frame.
 	header       [FrameHeaderBytes]byte

@@ -154,19 +154,42 @@ func (c *Conn) Write(frames []byte) (int, error) {
 
 // TryWrite is Write without waiting for the network, for a goroutine that serves many connections.
 // It takes all of frames, and reports whether they were sent. If not, the next TryWrite or
-// Write sends them first. It waits for a Write that is in progress.
+// Write sends them first. It waits for a Write that is in progress, but not for a Flush.
 func (c *Conn) TryWrite(frames []byte) (isSent bool, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if _, err := c.Conn.Write(frames); err != nil {
 		return false, err
 	}
-	if isSent, err = c.socket.sendBuffered(c.sendWithoutBlocking); isSent || err != nil {
+	if c.flushingBytes == 0 {
+		isSent, err = c.socket.sendBuffered(c.sendWithoutBlocking)
+	}
+	if isSent || err != nil {
 		c.chargeUnsentBytes(0)
 	} else {
-		c.chargeUnsentBytes(c.socket.countUnsentBytes())
+		c.chargeUnsentBytes(c.flushingBytes + c.socket.countUnsentBytes())
 	}
 	return isSent, err
+}
+
+// Flush sends what earlier calls of TryWrite left unsent, and closes the connection if it fails. A TryWrite
+// during it only buffers its frames. It must not overlap a Write or another Flush.
+func (c *Conn) Flush() {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	_, err := c.socket.sendBuffered(func(data []byte) (int, error) {
+		c.flushingBytes = len(data)
+		c.writeMutex.Unlock()
+		defer c.writeMutex.Lock()
+		return c.socket.getConn().Write(data)
+	})
+	if c.flushingBytes = 0; err != nil {
+		c.chargeUnsentBytes(0)
+		c.Close()
+		return
+	}
+	c.Peer.caller.recordTraffic()
+	c.chargeUnsentBytes(c.socket.countUnsentBytes())
 }
 
 // Close closes the TCP connection. It sends no TLS close alert: frames carry their length, so

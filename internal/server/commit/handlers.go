@@ -205,7 +205,7 @@ func (s *streamSink) waitUntilSent() {
 	timeout := time.AfterFunc(transferTimeout, func() { s.conn.Close() })
 	defer timeout.Stop()
 	// A failed write closes the stream, which its reader reports.
-	_, _ = s.conn.Write(nil)
+	s.conn.Flush()
 }
 
 // responseSink is the resultSink of a Connect request.

@@ -306,7 +306,7 @@ func TestStreamThatIsNotReadHoldsNoBudgetAndIsClosed(t *testing.T) {
 		go func() {
 			ended <- ServeStream(transport.NewConn(serverEnd, transport.Peer{}), func(string) (*Queue, error) { return shard.queue, nil })
 		}()
-		if err := transport.NewConn(clientEnd, transport.Peer{}).WriteMessage(transport.FrameAppendRequest, buildRequest(0, 10, 512)); err != nil {
+		if err := transport.NewConn(clientEnd, transport.Peer{}).WriteMessage(transport.FrameAppendRequest, buildRequest(0, 10, 32<<10)); err != nil {
 			t.Fatal(err)
 		}
 		if savedCount := len(shard.saveAll()); savedCount != 10 || budget.GetUsedBytes() != 0 {

@@ -62,10 +62,11 @@ func (a *attempt) endStage(stage Stage) {
 	}
 }
 
-// resultSink takes results to a client. Its calls do not overlap.
+// resultSink takes results to a client. Calls of the same method do not overlap.
 type resultSink interface {
-	// send blocks only for an attempt that needsStorage. If it returns false, waitUntilSent is the next call.
+	// send blocks only for an attempt that needsStorage. If it returns false, it has buffered the results.
 	send(finished []*attempt) (isSent bool)
+	// waitUntilSent sends the results that were buffered before its call.
 	waitUntilSent()
 }
 
@@ -83,6 +84,8 @@ type writer struct {
 	hasDelivered sync.Cond
 	// pendingBytes counts the attempts whose results have not been delivered.
 	pendingBytes int64
+	// unsentBytes is the part of pendingBytes whose results the sink has buffered.
+	unsentBytes  int64
 	finished     []*attempt
 	isDelivering bool
 }
@@ -215,21 +218,15 @@ func finishAttempts(attempts []*attempt) {
 	}
 }
 
-// deliverShare sends the results of writers in turn. A writer whose client is slow, or whose
-// results need the disk, continues on a goroutine of its own.
+// deliverShare sends the results of writers in turn. A writer whose results need the disk, or
+// that has more of them afterwards, continues on a goroutine of its own.
 func deliverShare(writers []*writer) {
 	for _, w := range writers {
 		attempts := w.takeFinished()
-		if slices.ContainsFunc(attempts, (*attempt).needsStorage) {
-			go w.deliverRest(attempts)
-			continue
+		if !slices.ContainsFunc(attempts, (*attempt).needsStorage) {
+			attempts = w.sendResults(attempts)
 		}
-		if byteCount, isSent := w.sendResults(attempts); !isSent {
-			go func() {
-				w.sink.waitUntilSent()
-				w.deliverRest(w.completeDelivery(byteCount))
-			}()
-		} else if attempts = w.completeDelivery(byteCount); len(attempts) > 0 {
+		if len(attempts) > 0 {
 			go w.deliverRest(attempts)
 		}
 	}
@@ -238,11 +235,7 @@ func deliverShare(writers []*writer) {
 // deliverRest delivers attempts, and all that finish meanwhile.
 func (w *writer) deliverRest(attempts []*attempt) {
 	for len(attempts) > 0 {
-		byteCount, isSent := w.sendResults(attempts)
-		if !isSent {
-			w.sink.waitUntilSent()
-		}
-		attempts = w.completeDelivery(byteCount)
+		attempts = w.sendResults(attempts)
 	}
 }
 
@@ -254,13 +247,6 @@ func (w *writer) takeFinished() []*attempt {
 	return attempts
 }
 
-// sendResults returns the budget of attempts, even if the client does not read their results.
-func (w *writer) sendResults(attempts []*attempt) (byteCount int64, isSent bool) {
-	byteCount = sumChargedBytes(attempts)
-	defer w.queue.charge(-byteCount)
-	return byteCount, w.sink.send(attempts)
-}
-
 func sumChargedBytes(attempts []*attempt) (byteCount int64) {
 	for _, charged := range attempts {
 		byteCount += charged.Bytes
@@ -268,13 +254,33 @@ func sumChargedBytes(attempts []*attempt) (byteCount int64) {
 	return byteCount
 }
 
-// completeDelivery returns the attempts that have finished since, or ends the delivery.
-func (w *writer) completeDelivery(byteCount int64) []*attempt {
+// sendResults releases the budget of attempts, even if the client does not read their results. It returns
+// the attempts that have finished meanwhile, or ends the delivery.
+func (w *writer) sendResults(attempts []*attempt) []*attempt {
+	byteCount := sumChargedBytes(attempts)
+	isSent := w.sink.send(attempts)
+	w.queue.charge(-byteCount)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.pendingBytes -= byteCount
-	w.hasDelivered.Signal()
-	attempts := w.finished
+	if isSent {
+		w.pendingBytes -= byteCount
+		w.hasDelivered.Signal()
+	} else if w.unsentBytes += byteCount; w.unsentBytes == byteCount {
+		go w.flushResults(byteCount)
+	}
+	attempts = w.finished
 	w.finished, w.isDelivering = nil, len(attempts) > 0
 	return attempts
+}
+
+// flushResults runs while unsentBytes, which was byteCount at first, is positive.
+func (w *writer) flushResults(byteCount int64) {
+	for byteCount > 0 {
+		w.sink.waitUntilSent()
+		w.mutex.Lock()
+		w.pendingBytes, w.unsentBytes = w.pendingBytes-byteCount, w.unsentBytes-byteCount
+		byteCount = w.unsentBytes
+		w.hasDelivered.Signal()
+		w.mutex.Unlock()
+	}
 }
