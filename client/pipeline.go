@@ -29,9 +29,11 @@ type pendingEntry struct {
 	sizeBytes    int
 	// preparationTime is the part of the timeout that passed before queueTime.
 	preparationTime time.Duration
-	// queueTime is the time of the call, and sendTime that of the latest attempt.
+	// queueTime is the start of the timeout, and sendTime the time of the latest attempt.
 	queueTime, sendTime, deadline time.Time
-	callback                      func(Result)
+	// maxDeadline bounds the deadline that restartTimeout may set.
+	maxDeadline time.Time
+	callback    func(Result)
 	// isProbe marks the request of Writer.Connect, which completes in place of being sent.
 	isProbe bool
 
@@ -53,6 +55,15 @@ type pendingEntry struct {
 }
 
 func (e *pendingEntry) hasResult() bool { return e.result.Outcome != "" }
+
+// restartTimeout moves the start of an unsent entry's timeout to receiptTime. A backlog
+// therefore waits while the shard saves the entries before it, however low their rate is.
+func (e *pendingEntry) restartTimeout(receiptTime time.Time) {
+	if e.sendTime.IsZero() {
+		extension := max(min(receiptTime.Sub(e.queueTime), e.maxDeadline.Sub(e.deadline)), 0)
+		e.queueTime, e.deadline = e.queueTime.Add(extension), e.deadline.Add(extension)
+	}
+}
 
 // pipeline is a Writer's state machine. It performs no I/O and has no lock.
 //
@@ -84,6 +95,8 @@ type pipeline struct {
 	isStalled bool
 	// lastFailure is the latest transient error since the last saved entry. It explains a timeout.
 	lastFailure *entry.Error
+	// receiptTime is when the latest entry was saved.
+	receiptTime time.Time
 	// streamLossTime is when another session last took the stream. It explains the timeout of an entry that was pending then.
 	streamLossTime time.Time
 	// isInCountry is set while the events of a port go to its country's shard.
@@ -196,6 +209,7 @@ func (p *pipeline) numberNextEntry(now time.Time) bool {
 		if pending.isProbe && !pending.hasResult() {
 			pending.result = Result{Outcome: Saved}
 		}
+		pending.restartTimeout(p.receiptTime)
 		// In a standing queue, sending entries that are about to expire would spend the shard's
 		// capacity on unknown outcomes. A fresh entry is always sent, which renews the latency.
 		if remaining := pending.deadline.Sub(now); remaining < 2*p.window.latency && remaining < now.Sub(pending.queueTime) {
@@ -232,7 +246,7 @@ func (p *pipeline) handleResult(now time.Time, sequence uint64, result Result) b
 		if !pending.hasResult() {
 			pending.result = result
 		}
-		p.lastFailure = nil
+		p.lastFailure, p.receiptTime = nil, now
 		p.window.observeSaved(now.Sub(pending.sendTime), pending.deadline.Sub(pending.queueTime), p.inFlightCount)
 	case pending.hasResult() && failure.Code == entry.CodeSequenceConflict:
 		// A filler lost the number, usually to the entry that it stands for. If it lost to another
@@ -364,7 +378,7 @@ func (p *pipeline) abandon(pending *pendingEntry, cause *entry.Error) {
 func (p *pipeline) abandonExpired(now time.Time, cause *entry.Error) time.Time {
 	defer func() { p.waiting = dropWhile(p.waiting, (*pendingEntry).hasResult) }()
 	for _, pending := range p.undelivered {
-		if !pending.hasResult() && pending.deadline.After(now) {
+		if pending.restartTimeout(p.receiptTime); !pending.hasResult() && pending.deadline.After(now) {
 			return pending.deadline
 		}
 		p.abandon(pending, cause)

@@ -37,8 +37,11 @@ type window struct {
 
 func (w *window) getLimit() int { return min(int(w.size), cmp.Or(w.credit, math.MaxInt)) }
 
-// setCredit follows the credit of response, after its results have been observed.
+// setCredit follows the credit of response, after its results have been observed. The answer to a ping has none.
 func (w *window) setCredit(response *api.AppendResponse) {
+	if len(response.GetResults()) == 0 {
+		return
+	}
 	w.credit = int(min(float64(response.GetCreditEntries())+float64(response.GetCreditEntriesPerSecond())*w.minLatency.Seconds(), math.MaxInt32))
 }
 

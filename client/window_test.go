@@ -21,10 +21,14 @@ func TestWindowGrowsAgainAfterTheLatencyHasRisen(t *testing.T) {
 
 func TestWindowFollowsTheCreditOfEachResponse(t *testing.T) {
 	w := window{size: DefaultMaxPendingEntries, minLatency: 100 * time.Millisecond}
-	if w.setCredit(&api.AppendResponse{CreditEntries: 20, CreditEntriesPerSecond: 500}); w.getLimit() != 70 {
+	results := []*api.AppendResult{{}}
+	if w.setCredit(&api.AppendResponse{Results: results, CreditEntries: 20, CreditEntriesPerSecond: 500}); w.getLimit() != 70 {
 		t.Errorf("the limit is %d, expected 70", w.getLimit())
 	}
-	if w.setCredit(&api.AppendResponse{}); w.getLimit() != DefaultMaxPendingEntries {
+	if w.setCredit(&api.AppendResponse{IsSlow: true, MoveTo: "nl-2"}); w.getLimit() != 70 {
+		t.Errorf("the limit after a slow replica's answer to a ping is %d, expected 70", w.getLimit())
+	}
+	if w.setCredit(&api.AppendResponse{Results: results}); w.getLimit() != DefaultMaxPendingEntries {
 		t.Errorf("the limit without a credit is %d, expected %d", w.getLimit(), DefaultMaxPendingEntries)
 	}
 }

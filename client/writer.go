@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,8 @@ const (
 
 // WriterOptions configures a Writer. A field that is not positive selects its default.
 type WriterOptions struct {
-	// Timeout bounds all attempts of one entry together. The default is the Client's timeout.
+	// Timeout bounds all attempts of one entry together. Until the first attempt, it restarts with each receipt
+	// of the Writer; the deadline of the append's context does not. The default is the Client's timeout.
 	Timeout time.Duration
 	// Grant is the position of the only grant to sign under. By default the Writer uses the key's
 	// oldest live grant that allows the entry, and continues under the next one when that ends.
@@ -217,7 +219,9 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 	}
 	now := time.Now()
 	pending.queueTime, pending.deadline = now, now.Add(w.options.Timeout-pending.preparationTime)
-	if deadline, ok := ctx.Deadline(); ok && deadline.Before(pending.deadline) {
+	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline {
+		pending.maxDeadline = now.Add(math.MaxInt64)
+	} else if pending.maxDeadline = deadline; deadline.Before(pending.deadline) {
 		pending.deadline = deadline
 	}
 	if len(w.pipeline.undelivered) == 0 {
