@@ -26,8 +26,3 @@ The simulation has live writers at half of 4 MB/s, and four uploaders. Its norma
 - A wrong guess: one probe finds the base delay. It often saw the rest of another replica's queue, and took 20 to 30 ms for 6. A probe that is longer than the known base is now repeated.
 - Sampling only the bytes ahead of a batch let the window grow too slowly, because the first batch of a group commit has none.
 - With the second design, `bench --rate 0 --writers 12 --views 0` on 8 cores of a busy machine gave 81,900, 82,900 and 83,400 events/s, against 90,800, 87,000 and 87,800 for 40d2ae6.
-
-## Open
-
-In the simulation, the p99 during an upload is 2.1 to 3.15 times its normal value for live writers, and up to 3.15 times for a neighbor, against a goal of 3.
-Its scenarios are therefore not among the tests yet. The slow start's overshoot is a suspected cause.

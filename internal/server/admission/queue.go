@@ -17,6 +17,8 @@ const (
 	interactiveWindowFactor = 8
 	// largeBatchBytes is the size from which a batch's own messages, sync and head cost little beside its entries.
 	largeBatchBytes = 512 << 10
+	// maxBatchCount batches from backlogs fill the window.
+	maxBatchCount = 4
 	// minTurnBytes and maxTurnBytes bound the quantum of the round-robin between grants.
 	minTurnBytes = 4 << 10
 	maxTurnBytes = 128 << 10
@@ -196,6 +198,9 @@ type Batch[T Item] struct {
 	ByteCount  int64
 	EventCount int
 	Ticket     Ticket
+	// PacingInterval must pass before the next batch. A window that is admitted at once is forwarded, proposed
+	// and synced as one unit, and its transfer time would count as a queue.
+	PacingInterval time.Duration
 }
 
 func (b *Batch[T]) isFull() bool { return b.ByteCount >= b.MaxBytes || b.EventCount >= b.MaxEvents }
@@ -203,8 +208,8 @@ func (b *Batch[T]) isFull() bool { return b.ByteCount >= b.MaxBytes || b.EventCo
 // Admit replaces the content of batch by the next entries. Each is in flight until its Release.
 func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 	q.advanceUsage(now)
-	batch.Items, batch.ByteCount, batch.EventCount = batch.Items[:0], 0, 0
-	if batch.Ticket = (Ticket{admittedAt: now}); !q.IsWindowFull() {
+	batch.Items, batch.ByteCount, batch.EventCount, batch.PacingInterval = batch.Items[:0], 0, 0, 0
+	if batch.Ticket = (Ticket{admittedAt: now, releasedBytes: q.window.releasedBytes}); !q.IsWindowFull() {
 		batch.Ticket.probeNumber = q.window.probeNumber
 	}
 	for len(q.urgent) > 0 && !batch.isFull() {
@@ -215,16 +220,19 @@ func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 	}
 	if size := q.window.getSize(); q.canAdmitBulk() {
 		// The window holds two to four batches, so that the stages of the log overlap.
-		bulkLimit := max(size/4, min(q.window.getBatchedBytes()/2, largeBatchBytes), minTurnBytes)
+		bulkLimit := max(size/maxBatchCount, min(q.window.getBatchedBytes()/2, largeBatchBytes), minTurnBytes)
 		for end := batch.ByteCount + bulkLimit; len(q.backlogged) > 0 && !q.IsWindowFull() && !batch.isFull() && batch.ByteCount < end; {
 			q.admitBulk(batch, min(max(size/int64(len(q.backlogged)), minTurnBytes), bulkLimit, maxTurnBytes))
 		}
 	}
-	if len(q.backlogged) > 0 && !q.canAdmitBulk() || len(q.interactive) > 0 && !q.canAdmitInteractive() {
+	if q.canAdmitBulk() && !batch.isFull() {
+		batch.PacingInterval = min(q.window.baseDelay/maxBatchCount, TargetDelay)
+	}
+	if batch.PacingInterval > 0 || len(q.backlogged) > 0 && !q.canAdmitBulk() || len(q.interactive) > 0 && !q.canAdmitInteractive() {
 		q.usage.recordBacklog(now)
 		q.window.recordBacklog(now)
 	}
-	batch.Ticket.batchBytes, batch.Ticket.inFlightBytes = batch.ByteCount, q.inFlightBytes
+	batch.Ticket.inFlightBytes = q.inFlightBytes
 }
 
 func popFront[T any](list *[]*T) *T {
@@ -288,6 +296,7 @@ func (q *Queue[T]) addInFlightBytes(usage *grantAccount, byteCount int64, isBulk
 // Release ends the flight of an entry that was submitted to the log.
 func (q *Queue[T]) Release(charge *Charge) {
 	q.endFlight(charge)
+	q.window.releasedBytes += charge.Bytes
 	charge.usage.submittedBytes += charge.Bytes
 	charge.usage.submittedEventCount += charge.EventCount
 }
@@ -296,7 +305,7 @@ func (q *Queue[T]) Release(charge *Charge) {
 // count as the usage of its grant, which it may have forged.
 func (q *Queue[T]) Reject(charge *Charge, ticket *Ticket) {
 	q.endFlight(charge)
-	ticket.batchBytes, ticket.inFlightBytes = ticket.batchBytes-charge.Bytes, ticket.inFlightBytes-charge.Bytes
+	ticket.inFlightBytes -= charge.Bytes
 }
 
 func (q *Queue[T]) endFlight(charge *Charge) {
@@ -306,10 +315,11 @@ func (q *Queue[T]) endFlight(charge *Charge) {
 
 // RecordSample takes the delay of the batch with ticket, whose last entry wasApplied or has failed. A failure counts
 // only if it was slow, as after a timeout. It then shrinks the window, which bounds the copies that writers resend.
+// It follows the Release of all entries that were applied together.
 func (q *Queue[T]) RecordSample(now time.Time, ticket Ticket, wasApplied bool) {
 	if wasApplied {
-		q.window.recordSample(now, ticket, q.inFlightBytes)
-	} else if now.Sub(ticket.admittedAt) > rateDecayTime {
+		q.window.recordSample(now, ticket)
+	} else if now.Sub(ticket.admittedAt) > minTimeoutDelay {
 		q.window.rate, q.window.slowStartBytes = q.window.rate/2, 0
 	}
 }

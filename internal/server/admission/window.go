@@ -17,8 +17,10 @@ const (
 	restartTime        = time.Second
 	initialWindowBytes = 64 << 10
 	slowStartGain      = 3
-	// rateDecayTime is the time constant with which the rate follows lower samples. A stall therefore costs little of the window.
-	rateDecayTime = 250 * time.Millisecond
+	// rateDecayTime is the time constant with which the rate follows lower samples.
+	rateDecayTime = 100 * time.Millisecond
+	// A batch that fails after more than minTimeoutDelay counts as timed out.
+	minTimeoutDelay = 250 * time.Millisecond
 	// probeInterval is the period, in log time, in which the delay without a queue is measured again.
 	probeInterval = 2 * time.Second
 	maxProbeCount = 3
@@ -27,8 +29,8 @@ const (
 // Ticket records the state in which a batch was admitted.
 type Ticket struct {
 	admittedAt time.Time
-	// inFlightBytes includes batchBytes.
-	batchBytes, inFlightBytes int64
+	// inFlightBytes includes the batch. releasedBytes is that of the window.
+	inFlightBytes, releasedBytes int64
 	// probeNumber is window.probeNumber if the window had drained, and otherwise 0.
 	probeNumber int
 }
@@ -44,6 +46,8 @@ type window struct {
 	// rate is the smoothed throughput of this replica's own entries, in bytes per second.
 	rate      float64
 	sampledAt time.Time
+	// releasedBytes counts all submitted entries that have left the window.
+	releasedBytes int64
 	// delay is the latest sample. baseDelay is the recent minimum, and periodMinDelay that of the current period.
 	delay, baseDelay, periodMinDelay time.Duration
 	reservedBytes                    int64
@@ -71,12 +75,14 @@ func (w *window) getBatchedBytes() int64 {
 	return int64(float64(w.getSize()) * TargetDelay.Seconds() / w.getTargetDelay().Seconds())
 }
 
-// getLimits returns the size and its reserved part. A drain reserves only enough for one entry.
+// getLimits returns the size and its reserved part. A drain reserves only enough for one entry. A delay beyond
+// the target scales the size down at once, because the rate falls only when other traffic displaces this replica's.
 func (w *window) getLimits() (limitBytes, reservedBytes int64) {
 	if w.probeNumber > 0 {
 		return int64(w.rate * w.baseDelay.Seconds() * 2 / 3), 1
 	}
-	return w.getSize(), w.reservedBytes
+	maxDelay := w.baseDelay + w.getTargetDelay()
+	return int64(float64(w.getSize()) * (maxDelay.Seconds() / max(w.delay, maxDelay).Seconds())), w.reservedBytes
 }
 
 func (w *window) recordBacklog(now time.Time) {
@@ -84,8 +90,8 @@ func (w *window) recordBacklog(now time.Time) {
 	w.backloggedAt, w.reservedBytes = now, int64(share*reservedDelay.Seconds())
 }
 
-// recordSample takes the delay of a batch that has left the window, in which remainingBytes stay.
-func (w *window) recordSample(now time.Time, ticket Ticket, remainingBytes int64) {
+// recordSample takes the delay of a batch that has left the window.
+func (w *window) recordSample(now time.Time, ticket Ticket) {
 	w.delay = max(now.Sub(ticket.admittedAt), time.Microsecond)
 	w.periodMinDelay = min(cmp.Or(w.periodMinDelay, w.delay), w.delay)
 	if w.baseDelay = min(cmp.Or(w.baseDelay, w.delay), w.delay); w.probeNumber > 0 && ticket.probeNumber == w.probeNumber {
@@ -94,23 +100,26 @@ func (w *window) recordSample(now time.Time, ticket Ticket, remainingBytes int64
 			w.baseDelay, w.probeNumber = w.periodMinDelay, 0
 		}
 	}
+	w.node.recordSample(now, w.delay-w.baseDelay > w.getTargetDelay())
+	hasBacklog, hasQueue := now.Sub(w.backloggedAt) <= restartTime+w.delay, w.delay-w.baseDelay > w.getTargetDelay()/2
 	switch {
-	case now.Sub(w.backloggedAt) > restartTime+w.delay:
+	case !hasBacklog:
 		w.slowStartBytes = initialWindowBytes
-	case w.delay-w.baseDelay > w.getTargetDelay()/2:
+	case hasQueue:
 		w.slowStartBytes = 0
 	case w.slowStartBytes > 0:
 		w.slowStartBytes = max(w.slowStartBytes, slowStartGain*ticket.inFlightBytes)
 		w.rate = max(w.rate, float64(ticket.inFlightBytes)/w.delay.Seconds())
 	}
-	// This is Little's law. The first of several batches that travel together had nothing ahead of it.
-	sample, timeConstant := float64(max(ticket.inFlightBytes, ticket.batchBytes+remainingBytes))/w.delay.Seconds(), rateDecayTime
+	sample, timeConstant := float64(w.releasedBytes-ticket.releasedBytes)/w.delay.Seconds(), rateDecayTime
 	if sample > w.rate {
 		timeConstant = w.baseDelay + TargetDelay
+	} else if hasBacklog && !hasQueue {
+		// The window was not full, as in a drain or at the start of a distant writer's burst.
+		return
 	}
 	w.rate += (sample - w.rate) * min(now.Sub(w.sampledAt).Seconds()/timeConstant.Seconds(), w.delay.Seconds()/timeConstant.Seconds(), 0.5)
 	w.sampledAt = now
-	w.node.recordSample(now, w.delay-w.baseDelay > w.getTargetDelay())
 }
 
 // advancePeriod expires the base delay at each multiple of probeInterval in log time. All replicas, and all

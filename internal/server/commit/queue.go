@@ -78,7 +78,7 @@ func (q *Queue) SubmitNextBatch() {
 	}
 	hasBacklog := q.takeBatch()
 	if len(q.batch.Items) > 0 {
-		q.nextBatchTime = time.Now().Add(time.Duration(q.batch.EventCount-len(q.batch.Items)) * minEventInterval)
+		q.nextBatchTime = time.Now().Add(max(q.batch.PacingInterval, time.Duration(q.batch.EventCount-len(q.batch.Items))*minEventInterval))
 		q.submitBatch()
 	}
 	if q.canAdmit() {
@@ -255,8 +255,11 @@ func (q *Queue) releaseSubmitted(finished []*attempt, records []verifier.Record)
 	q.mutex.Lock()
 	now, couldAdmit := time.Now(), q.admission.CanAdmit()
 	for _, pending := range finished {
-		if q.admission.Release(&pending.Charge); pending.ticket != nil {
-			q.admission.RecordSample(now, *pending.ticket, pending.outcome == api.Outcome_OUTCOME_SAVED)
+		q.admission.Release(&pending.Charge)
+	}
+	for _, pending := range finished {
+		if pending.ticket != nil {
+			q.admission.RecordSample(now, *pending.ticket, pending.isSaved() || pending.outcome == outcomeRejected)
 		}
 	}
 	if len(records) > 0 {

@@ -9,6 +9,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
+// SimulateWrite follows each synced write, and gets its size. Only a simulation replaces it, to delay the write.
+var SimulateWrite = func(int64) {}
+
 // disk is the log's directory. Tests substitute one that fails and loses unsynced writes.
 type disk interface {
 	listFiles() ([]string, error)

@@ -106,6 +106,7 @@ func (w *writer) writeBatch(b *batch) error {
 	if err := file.handle.syncData(); err != nil {
 		return err
 	}
+	SimulateWrite(size)
 	w.last = header
 	w.nextSequence += uint64(b.recordCount)
 	file.endOffset, file.nextSequence = header.getEndOffset(), w.nextSequence

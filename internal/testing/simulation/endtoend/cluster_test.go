@@ -92,7 +92,7 @@ func startCluster(t *testing.T) *cluster {
 }
 
 // startClusterWith starts count nodes, of which nodeCount hold the shard.
-func startClusterWith(t *testing.T, count int, configureNode func(*node.Config)) *cluster {
+func startClusterWith(t *testing.T, count int, configureNode func(*node.Config), otherShards ...string) *cluster {
 	c := &cluster{t: t, logger: slog.New(slog.NewTextHandler(t.Output(), nil)), nodeConfigs: map[*process]node.Config{}}
 	transport.Network, c.network.WindowBytes = c, math.MaxInt
 	directory := t.TempDir()
@@ -103,7 +103,7 @@ func startClusterWith(t *testing.T, count int, configureNode func(*node.Config))
 		}
 		testutil.RequireNoError(t, os.RemoveAll(markerDirectory))
 	})
-	c.createCountry(directory, markerDirectory, count, configureNode)
+	c.createCountry(directory, markerDirectory, count, configureNode, otherShards)
 	c.clientOptions = testutil.Must(client.LoadOptions(testutil.Must(client.LoadConfig(filepath.Join(directory, provision.ConfigFileName)))))
 	for _, member := range c.nodes {
 		c.startNode(member)
@@ -113,8 +113,8 @@ func startClusterWith(t *testing.T, count int, configureNode func(*node.Config))
 	return c
 }
 
-func (c *cluster) createCountry(directory, markerDirectory string, count int, configureNode func(*node.Config)) {
-	topology := provision.Topology{Country: country, Shards: []string{string(shard)}}
+func (c *cluster) createCountry(directory, markerDirectory string, count int, configureNode func(*node.Config), otherShards []string) {
+	topology := provision.Topology{Country: country, Shards: append([]string{string(shard)}, otherShards...)}
 	for number := 1; number <= count; number++ {
 		member := c.addProcess(fmt.Sprintf("node-%d", number))
 		c.nodes = append(c.nodes, member)
