@@ -56,10 +56,10 @@ type pendingEntry struct {
 
 func (e *pendingEntry) hasResult() bool { return e.result.Outcome != "" }
 
-// restartTimeout moves the start of an unsent entry's timeout to receiptTime. A backlog
+// restartTimeout moves the start of the timeout to receiptTime, unless the entry is in flight. A backlog
 // therefore waits while the shard saves the entries before it, however low their rate is.
 func (e *pendingEntry) restartTimeout(receiptTime time.Time) {
-	if e.sendTime.IsZero() {
+	if !e.isInFlight {
 		extension := max(min(receiptTime.Sub(e.queueTime), e.maxDeadline.Sub(e.deadline)), 0)
 		e.queueTime, e.deadline = e.queueTime.Add(extension), e.deadline.Add(extension)
 	}
@@ -187,6 +187,7 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 			pending.ifLastPosition, pending.countryPosition, pending.isUnresolved = new(*pending.ifLastPosition+pending.countryPosition), 0, true
 		}
 		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition})
+		pending.restartTimeout(p.receiptTime)
 		pending.isInFlight, pending.sendTime = true, now
 		maxBytes -= pending.sizeBytes
 		p.sendIndex++

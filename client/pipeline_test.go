@@ -219,6 +219,42 @@ func TestStandingQueueKeepsTheShardBusyWithEntriesThatMeetTheirDeadlines(t *test
 	}
 }
 
+func TestRefusedBacklogExpiresOnlyAtItsMaxDeadlineOrWithoutReceipts(t *testing.T) {
+	const entryCount, step, timeout = 100, 100 * time.Millisecond, time.Second
+	for _, test := range []struct {
+		maxDuration, stallTime, expectedDuration time.Duration
+		expectedSavedCount                       int
+	}{
+		{time.Hour, time.Hour, entryCount * step, entryCount},
+		{3 * time.Second, time.Hour, 29 * step, 29},
+		{time.Hour, 5 * time.Second, 5*time.Second + timeout, 50},
+	} {
+		p, startTime := pipeline{window: window{size: DefaultMaxPendingEntries}}, time.Unix(0, 0)
+		p.startSession(&session{firstSequence: 1})
+		for range entryCount {
+			p.push(&pendingEntry{content: entry.Entry{Kind: entry.KindEvents}, queueTime: startTime, deadline: startTime.Add(timeout), maxDeadline: startTime.Add(test.maxDuration)})
+		}
+		for _, sent := range p.takeBatch(startTime, nil, entryCount/5, math.MaxInt) {
+			p.handleResult(startTime, sent.Sequence, Result{Outcome: Refused, Err: &entry.Error{Code: entry.CodeOverloaded}})
+		}
+		_, p.window.credit = p.recoverFromFailure(), 1
+		now, savedCount := startTime, 0
+		for batch := p.takeBatch(now, nil, 1, math.MaxInt); len(p.undelivered) > 0; p.takeCompleted() {
+			if now = now.Add(step); len(batch) > 0 && now.Sub(startTime) <= test.stallTime {
+				p.handleResult(now, batch[0].Sequence, Result{Outcome: Saved})
+				if p.undelivered[0].result.Outcome == Saved {
+					savedCount++
+				}
+			}
+			p.abandonExpired(now, &entry.Error{Code: entry.CodeTimeout})
+			batch = p.takeBatch(now, nil, 1, math.MaxInt)
+		}
+		if savedCount != test.expectedSavedCount || now.Sub(startTime) != test.expectedDuration {
+			t.Errorf("%d entries were saved in %s, expected %d in %s", savedCount, now.Sub(startTime), test.expectedSavedCount, test.expectedDuration)
+		}
+	}
+}
+
 func TestCongestedPipelineHoldsEntriesUntilAReceiptOrAFullBatch(t *testing.T) {
 	p := pipeline{window: window{size: 100}}
 	p.startSession(newSession(entry.Hash{}, HeldGrant{Grant: entry.Grant{Permissions: entry.AllPermissions}}))

@@ -35,7 +35,7 @@ const (
 
 // WriterOptions configures a Writer. A field that is not positive selects its default.
 type WriterOptions struct {
-	// Timeout bounds all attempts of one entry together. Until the first attempt, it restarts with each receipt
+	// Timeout bounds all attempts of one entry together. While it waits to be sent, it restarts with each receipt
 	// of the Writer; the deadline of the append's context does not. The default is the Client's timeout.
 	Timeout time.Duration
 	// Grant is the position of the only grant to sign under. By default the Writer uses the key's
