@@ -299,6 +299,7 @@ func (q *Queue[T]) Release(charge *Charge) {
 	q.window.releasedBytes += charge.Bytes
 	charge.usage.submittedBytes += charge.Bytes
 	charge.usage.submittedEventCount += charge.EventCount
+	charge.usage.hasSubmittedBulk = charge.usage.hasSubmittedBulk || charge.isBulk
 }
 
 // Reject ends the flight of an entry that failed its checks, and removes it from the ticket of its batch. It does not

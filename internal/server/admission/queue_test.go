@@ -134,6 +134,21 @@ func TestSharesAreEqualBetweenShardsAndThenBetweenGrants(t *testing.T) {
 	}
 }
 
+func TestOneReplicaReportsTheOverloadWhileABacklogMoves(t *testing.T) {
+	for moveTime := 2 * usageTime; moveTime < 3*usageTime; moveTime += usageSlotTime / 2 {
+		source, destination, template := NewQueue[*Charge](&Node{}), NewQueue[*Charge](&Node{}), Charge{Bytes: 20 * entryBytes, Grant: 7}
+		b := newBottleneck(&upload{queue: source, template: template})
+		b.runFor(moveTime)
+		b.uploads = []*upload{{queue: destination, template: template}}
+		for elapsed := time.Duration(0); elapsed < 2*usageTime; elapsed += usageSlotTime {
+			if grants := slices.Concat(source.BuildReport(b.now).Grants, destination.BuildReport(b.now).Grants); len(grants) == 0 || grants[0].Grant != template.Grant {
+				t.Fatalf("%s after a move at %s, the reported grants are %v, expected grant %d", elapsed, moveTime, grants, template.Grant)
+			}
+			b.runFor(usageSlotTime)
+		}
+	}
+}
+
 func TestInteractiveEntryPassesABacklogAndARevocationPassesBoth(t *testing.T) {
 	q, now := NewQueue[*Charge](&Node{}), time.Unix(1e9, 0)
 	isAdmitted := func(template Charge, count int) bool {

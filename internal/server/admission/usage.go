@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Usage is reported for intervals of usageSlotCount slots. A shard is overloaded if it had a backlog in most of them.
+	// Usage is reported for intervals of usageSlotCount slots. A shard is overloaded if it had a backlog in half of the latest ones.
 	usageSlotTime  = 100 * time.Millisecond
 	usageSlotCount = 10
 	usageTime      = usageSlotCount * usageSlotTime
@@ -19,9 +19,10 @@ const (
 type grantAccount struct {
 	// interactiveBytes is a part of inFlightBytes.
 	inFlightBytes, interactiveBytes int64
-	// submittedBytes and submittedEventCount belong to the current usageInterval.
+	// submittedBytes, submittedEventCount and hasSubmittedBulk belong to the current usageInterval.
 	submittedBytes      int64
 	submittedEventCount int
+	hasSubmittedBulk    bool
 	isBacklogged        bool
 }
 
@@ -36,7 +37,7 @@ type Report struct {
 	WindowBytes, WaitingBytes int64
 	// QueueingDelay is the latest delay from admission to apply, less BaseDelay.
 	BaseDelay, QueueingDelay time.Duration
-	// IsOverloaded means that entries waited for the window during most of the last second.
+	// IsOverloaded means that entries waited for the window during at least half of the last second.
 	IsOverloaded bool
 	// Grants lists the largest users of an overloaded shard, in descending order.
 	Grants []GrantLoad
@@ -46,9 +47,9 @@ type usageInterval struct {
 	startTime time.Time
 	// backloggedSlots has one bit for each slot.
 	backloggedSlots uint64
-	// wasOverloaded and largestGrants describe the previous interval.
-	wasOverloaded bool
-	largestGrants []GrantLoad
+	// previousSlots and previousGrants describe the previous interval.
+	previousSlots  uint64
+	previousGrants []GrantLoad
 }
 
 func (u *usageInterval) recordBacklog(now time.Time) {
@@ -61,28 +62,50 @@ func (q *Queue[T]) advanceUsage(now time.Time) {
 	if elapsed < usageTime {
 		return
 	}
-	isOverloaded := elapsed < 2*usageTime && 2*bits.OnesCount64(q.usage.backloggedSlots) > usageSlotCount
-	var grants []GrantLoad
+	next := usageInterval{startTime: now}
+	if elapsed < 2*usageTime && q.usage.backloggedSlots != 0 {
+		next.previousSlots, next.previousGrants = q.usage.backloggedSlots>>((elapsed-usageTime)/usageSlotTime), q.listLargestGrants(elapsed)
+	}
 	for grant, account := range q.flows {
-		if account.submittedBytes > 0 && isOverloaded {
-			grants = append(grants, GrantLoad{grant, uint64(float64(account.submittedEventCount) / elapsed.Seconds()), account.submittedBytes})
-		} else if account.submittedBytes+account.inFlightBytes == 0 && !account.isBacklogged {
+		if account.submittedBytes+account.inFlightBytes == 0 && !account.isBacklogged {
 			delete(q.flows, grant)
 		}
-		account.submittedBytes, account.submittedEventCount = 0, 0
+		account.submittedBytes, account.submittedEventCount, account.hasSubmittedBulk = 0, 0, false
+	}
+	q.usage = next
+}
+
+// listLargestGrants ranks the current interval, which has lasted for elapsed. Grants with a backlog exclude all others.
+func (q *Queue[T]) listLargestGrants(elapsed time.Duration) (grants []GrantLoad) {
+	var backlogged []GrantLoad
+	for grant, account := range q.flows {
+		if account.submittedBytes > 0 {
+			load := GrantLoad{grant, uint64(float64(account.submittedEventCount) / elapsed.Seconds()), account.submittedBytes}
+			if grants = append(grants, load); account.hasSubmittedBulk {
+				backlogged = append(backlogged, load)
+			}
+		}
+	}
+	if len(backlogged) > 0 {
+		grants = backlogged
 	}
 	slices.SortFunc(grants, func(a, b GrantLoad) int {
 		return cmp.Or(cmp.Compare(b.byteCount, a.byteCount), cmp.Compare(a.Grant, b.Grant))
 	})
-	grants = slices.Clone(grants[:min(len(grants), maxReportedGrants)])
-	q.usage = usageInterval{startTime: now, wasOverloaded: isOverloaded, largestGrants: grants}
+	return slices.Clone(grants[:min(len(grants), maxReportedGrants)])
 }
 
-// BuildReport returns the state of the queue at now.
+// BuildReport returns the state of the queue at now. Its last second slides, so that one
+// replica or the other reports a backlog whose writers have just moved.
 func (q *Queue[T]) BuildReport(now time.Time) Report {
 	q.advanceUsage(now)
-	return Report{
-		WindowBytes: q.window.getSize(), WaitingBytes: q.waitingBytes, BaseDelay: q.window.baseDelay, QueueingDelay: max(q.window.delay-q.window.baseDelay, 0),
-		IsOverloaded: q.usage.wasOverloaded, Grants: q.usage.largestGrants,
+	report := Report{WindowBytes: q.window.getSize(), WaitingBytes: q.waitingBytes, BaseDelay: q.window.baseDelay, QueueingDelay: max(q.window.delay-q.window.baseDelay, 0)}
+	elapsed := max(now.Sub(q.usage.startTime), 0)
+	currentCount, previousCount := bits.OnesCount64(q.usage.backloggedSlots), bits.OnesCount64(q.usage.previousSlots>>(elapsed/usageSlotTime))
+	if report.IsOverloaded = 2*(currentCount+previousCount) >= usageSlotCount; report.IsOverloaded && currentCount > previousCount {
+		report.Grants = q.listLargestGrants(elapsed)
+	} else if report.IsOverloaded {
+		report.Grants = q.usage.previousGrants
 	}
+	return report
 }
