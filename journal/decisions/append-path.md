@@ -81,6 +81,29 @@ the [window](admission.md). On an overloaded host, 16 shards fell to 16,000 even
 
 The run on the overloaded host was not repeated. A third of the window raised the longest delay on a path of 60 ms to 195 ms, so the fraction falls with the base delay.
 
+## The CPU of quiet shards
+
+`bench --rate 3000 --writers 400 --shard-count 200 --views 400 --warmup 5s --duration 4s` on 16 cores of a shared host, without AVX-512. **No attempt removed the regression.**
+The same binary varied by a third between runs, which exceeds every effect below.
+
+| Variant | Nodes' cores | Visible p50, ms |
+|---|---|---|
+| c66c6c6, alternating with the next two | 3.6, 3.9, 4.0 | 11.0, 13.5, 12.4 |
+| Rounds of 3 ms | 5.3, 4.9, 3.9 | 6.3, 5.9, 4.7 |
+| A: the peer's reader runs a step's Raft tasks and signature checks once its buffer is empty, to save a worker's wakeup | 5.4, 4.4, 4.7 | 7.4, 5.7, 5.6 |
+| Single runs from here: rounds of 3 ms | 5.0 | 6.0 |
+| Rounds of 8 ms | 5.3 | 12.1 |
+| B: A, on the WAL's writer too | 4.3 | 5.0 |
+| C: a follower's head signature for the other follower waits for the next packet | 5.7 | 7.4 |
+| B, C, and no flush before signature checks | 4.9 | 6.7 |
+| The same with rounds of 8 ms | 4.7 | 13.6 |
+
+None was kept. Only B deserves a repeat on a quiet host. I expected longer rounds to restore the old cost, and they did not: a quiet shard's batch has one entry at either length.
+The profile is flat: socket writes 12%, the Go scheduler 10%, signatures 9%, allocation 7% and the WAL's writer 7%.
+
+Rounds do lengthen under CPU pressure. With the three nodes on 3 cores, half or more of the time passed in rounds of 6 to 24 ms. In one pair, the nodes took 2.4 cores
+for a visible p50 of 19 ms, and those of c66c6c6 took 2.5 for 50 ms.
+
 ## Options that were rejected
 
 **Rounds on a timerfd.** The runtime's timers fire up to 1 ms late. I expected exact rounds to let three leaders share more steps. The nodes took 5.6 cores

@@ -26,9 +26,7 @@ func (s *Runner) runHandOver(ctx context.Context) {
 		}
 		headSize, _ := s.GetHead()
 		successor := s.findCompletePeer(ctx, current.Voters, max(headSize, s.store.GetFirstPosition()-1))
-		s.raftCalls.post(func() {
-			s.replica.YieldLeadership(successor, func() bool { return s.store.GetFirstPosition() > entry.GenesisPosition })
-		})
+		s.raftCalls.post(func() { s.replica.YieldLeadership(successor, s.store.IsBackfilling) })
 	}
 }
 

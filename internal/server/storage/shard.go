@@ -216,6 +216,9 @@ func (s *ShardStore) GetFirstPosition() uint64 {
 	return log.base + 1
 }
 
+// IsBackfilling reports whether the shard is between StartAt and the end of Backfill. Unlike GetFirstPosition, it never blocks.
+func (s *ShardStore) IsBackfilling() bool { return s.state.Load().Log.Base > 0 }
+
 // GetPosition returns the last position appended.
 func (s *ShardStore) GetPosition() uint64 {
 	log, _ := s.getLogs()
