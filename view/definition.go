@@ -48,6 +48,7 @@ type Definition struct {
 	// LocatePayload, if set, returns the offset of a [StoredPayload] in a state, and the position of the row's event that has
 	// this payload, or 0 for none. A view then serves before it has those payloads. Reduce may only keep or replace the field,
 	// and the other functions and the Index must ignore it. [View.Get] fetches it; after a [Reader], call [View.LoadPayloads].
+	// The field counts as entry.MaxEntryBytes toward MaxStateSize.
 	LocatePayload func(state []byte) (offset int, position uint64)
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index

@@ -18,6 +18,8 @@ const (
 	payloadHashSize = len(entry.Hash{})
 	// maxInlinePayloadSize is the largest payload that a snapshot keeps within its state. Snapshots and digests depend on the value.
 	maxInlinePayloadSize = 96
+	// maxPayloadFieldSize bounds an encoded StoredPayload: an entry's signature alone is longer than the field's varint.
+	maxPayloadFieldSize = entry.MaxEntryBytes
 )
 
 // StoredPayload is the field of a state that keeps the payload of one of the row's events. See Definition.LocatePayload.
@@ -76,6 +78,21 @@ func (d *Definition) findPayloadField(state []byte) payloadField {
 		return payloadField{}
 	}
 	return payloadField{payload, state[:offset], suffix, position}
+}
+
+// checkStateSize fails if state exceeds MaxStateSize. A StoredPayload counts as maxPayloadFieldSize, so that
+// the result is the same in a view that lacks it.
+func (d *Definition) checkStateSize(state []byte) error {
+	if len(state) <= MaxStateSize-maxPayloadFieldSize {
+		return nil
+	} else if len(state) > MaxStateSize {
+		return fmt.Errorf("state has %d bytes, the maximum is %d", len(state), MaxStateSize)
+	}
+	field := d.findPayloadField(state)
+	if size := len(field.prefix) + len(field.suffix); size > MaxStateSize-maxPayloadFieldSize {
+		return fmt.Errorf("state has %d bytes besides its StoredPayload, the maximum is %d", size, MaxStateSize-maxPayloadFieldSize)
+	}
+	return nil
 }
 
 // isCompletedBy reports whether the payload is missing, and data has its hash.

@@ -301,3 +301,23 @@ func FuzzDecodeStoredPayload(f *testing.F) {
 		}
 	})
 }
+
+func TestStateSizeLimitDoesNotDependOnMissingPayloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newPayloadFixture(t)
+		replacePayload := f.definition.Reduce
+		f.definition.Reduce = func(state []byte, event *Event) ([]byte, error) {
+			if event.Type == "grow" {
+				// The result is within MaxStateSize with the payload's hash, and above it with the payload.
+				return append(state, make([]byte, MaxStateSize-maxInlinePayloadSize)...), nil
+			}
+			return replacePayload(state, event)
+		}
+		f.appendSnapshot(f.openAttesters()...)
+		v := f.openView(&payloadSource{Source: f.Source}, Options{})
+		v.requireMissingKeys("k", "other")
+		f.admin.AppendEvent("grow", "k", "")
+		v.requireMissingKeys("k", "other")
+		v.requirePayload("k", "last")
+	})
+}

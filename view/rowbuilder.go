@@ -97,8 +97,8 @@ func (b *rowBuilder) callReduce(oldState []byte) (state []byte, err error) {
 			err = fmt.Errorf("panic in Reduce: %v", value)
 		}
 	}()
-	if state, err = b.definition.Reduce(oldState, &b.event); err == nil && len(state) > MaxStateSize {
-		err = fmt.Errorf("state has %d bytes, the maximum is %d", len(state), MaxStateSize)
+	if state, err = b.definition.Reduce(oldState, &b.event); err == nil {
+		err = b.definition.checkStateSize(state)
 	}
 	return state, err
 }
