@@ -93,6 +93,7 @@ func TestRestoredCountryChangesTheStoreOnlyAfterAHandover(t *testing.T) {
 	}
 	waitUntilSuperseded(t, cluster)
 	requireSuperseded(t, cluster)
+	requireOutput(t, cluster.Run("", "compact", shard), "does not own the object store")
 	if actual := listStoreFiles(t, store); !slices.Equal(actual, handedOverFiles) {
 		t.Fatalf("the former owner left the files %q, expected %q", actual, handedOverFiles)
 	}

@@ -156,6 +156,7 @@ func TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys(t *testing.T) {
 
 	waitUntilSuperseded(t, production)
 	requireSuperseded(t, production)
+	requireOutput(t, production.Run("", "compact", shard), "does not own the object store")
 	for _, process := range production.Nodes {
 		process.Stop()
 	}
