@@ -221,12 +221,13 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(), GetSalvagedPosition: s.store.GetSalvagedPosition,
 		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew && s.store.GetSalvagedPosition() == 0,
 	}
-	if !s.name.IsRegistry() {
-		config.InitialLogAge = env.InitialLogAge
-	}
 	rand.Read(config.Seed[:])
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)
 	config.HasLostWrites = s.log.HasLostWrites()
+	// By its timestamps alone, the proposer cannot tell an idle shard from a new one.
+	if !s.name.IsRegistry() && s.store.GetPosition() == 0 && len(config.Records) == 0 {
+		config.InitialLogAge = env.InitialLogAge
+	}
 	s.repairFromLog(config.Records)
 	s.replica, err = replica.New(config)
 	// A write-ahead log that reaches back to the genesis refills the store by itself.

@@ -1,0 +1,43 @@
+package commands
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestInitialLogAgeBackdatesOnlyNewShards(t *testing.T) {
+	t.Parallel()
+	const logAge = 4 * time.Second
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun(`{"key":"box","type":"scanned"}`, "append", "nl/rtm")
+	// The proposer backdates only a log whose last timestamp is older than half of logAge.
+	time.Sleep(logAge / 2)
+	for _, process := range cluster.Nodes {
+		process.Stop()
+		path := process.Command[slices.Index(process.Command, "--config")+1]
+		config := testutil.Must(node.LoadConfig(path))
+		config.InitialLogAge = node.Duration(logAge)
+		testutil.RequireNoError(t, fileutil.WriteJSON(path, config, 0o600))
+	}
+	cluster.MustStart(cluster.Nodes...)
+	appendAndGetLogTime := func(shard string) time.Time {
+		cluster.MustRun(`{"key":"box","type":"loaded"}`, "append", shard)
+		records := harness.DecodeLines[struct{ Timestamp time.Time }](t, cluster.MustRun("", "read", shard))
+		return records[len(records)-1].Timestamp
+	}
+	if minTime, actual := time.Now().Add(-time.Second), appendAndGetLogTime("nl/rtm"); actual.Before(minTime) {
+		t.Errorf("the existing shard has the log time %s, expected at least %s", actual, minTime)
+	}
+
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	if actual, maxTime := appendAndGetLogTime("nl/ams"), time.Now().Add(-logAge/2); actual.After(maxTime) {
+		t.Errorf("the new shard has the log time %s, expected at most %s", actual, maxTime)
+	}
+}
