@@ -28,4 +28,7 @@ shard while it leads. The age is subtracted after the median of the clocks, so o
 A temporary extension of `TestHoldingsDuringRebuildsMatchModelOrAreRefused` blocked batches too. It added views restored without payloads, pages of one key,
 and further erasures, events and checkpoints while rows were pending. In 200 cases, 870 answers were given during rebuilds, and all matched the model.
 
-Not reviewed: the join of several shards (5d58dec).
+Two new attesters ran once against three c66c6c6 nodes. They attested both parts, and restored from them with empty caches after a key and an event were erased
+and compacted. `get` and `holdings` were right, and no file of the cluster had the erased payloads.
+
+Not run: erasure of payload chunks in relays. Not reviewed: the join of several shards (5d58dec).
