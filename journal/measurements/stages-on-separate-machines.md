@@ -37,3 +37,8 @@ Commit 4752769. Three nodes of 8 cores, six writers' machines and eight views' m
   So the writers' packets alone do not fill the network's queues.
 - The run with 14 connections was meant to show the gain of fewer packets. It shows nothing, because the nodes lost five cores to the hypervisor in it.
 - In a third run, with profiles, one node lost 4.9 of its 8 cores. 59,357 appends failed although two nodes were healthy. Slow machines are thus the normal case here.
+
+## Second question
+
+One machine with emulated delays shows a gain from node-wide rounds, but has neither the hypervisor's stalls nor the older cores' caches. Do rounds, admission by delay
+and the new curve arithmetic gain on the same 17 machines, and does a healthy node get a verdict of slowness there?
