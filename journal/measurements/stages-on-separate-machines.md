@@ -42,3 +42,30 @@ Commit 4752769. Three nodes of 8 cores, six writers' machines and eight views' m
 
 One machine with emulated delays shows a gain from node-wide rounds, but has neither the hypervisor's stalls nor the older cores' caches. Do rounds, admission by delay
 and the new curve arithmetic gain on the same 17 machines, and does a healthy node get a verdict of slowness there?
+
+## Second result
+
+4752769 (old) and 98850bf (new) alternated on one set of machines, with the same plan. No run had an error or a violation. Times are in ms.
+
+| Run | Ack p50, p99 | Visible p50, p99 | `writer`, `replicate` | Other shards' `queue` | Views' cores | Cores that the nodes lost |
+|---|---|---|---|---|---|---|
+| Old | 47, 153 | 2,809, 5,439 | 15, 27 | 15.7 | 17.4 | 1.6, 0.2, 0.5 |
+| New | 44, 280 | 86, 451 | 20, 28 | 2.3 | 16.5 | 1.5, 0.3, 0.0 |
+| Old | 56, 396 | 90, 375 | 22, 37 | 16.4 | 16.6 | 1.1, 0.2, 2.5 |
+| New | 61, 578 | 108, 548 | 39, 34 | 2.8 | 15.5 | 3.0, 0.0, 1.0 |
+| Old | 38, 143 | 57, 207 | 12, 21 | 16.1 | 16.1 | 0.2, 0.6, 1.2 |
+| New, with profiles | 42, 137 | 63, 179 | 15, 23 | 1.6 | 16.2 | 1.1, 0.1, 0.9 |
+
+An earlier series gave only one result, because its script started the next run's clients too early: the old commit had an ack p50 of 55, a p99 of 326 and a visible p99 of 1,902.
+
+- **The busiest shard's receipts gained nothing**, and their p99 was worse in two of three pairs. Quiet shards lost 14 ms of `queue`, of which other stages took some back.
+- The kernel's smoothed round trip on the connections between replicas (`ss -ti`) was **6 to 23 ms under load, against a minimum of 0.8 to 1.4**. That includes delayed acknowledgements,
+  but at one or two batches every 3 ms it is mostly a queue outside the node. Three such hops and a sync explain `replicate`, and two explain `writer`.
+- So the conclusion from the echo was too strong: it had the writers' packets, but not the bytes of replication and of the stripes beside them.
+  Fewer packets and bytes on the replicas' machines, and fewer hops, remain to be tried. Shorter waits inside the node cannot gain here.
+- In the second new run, the three nodes' syncs took 5.3, 1.0 and 2.2 ms.
+- The first node's log shows no change of the busiest shard's leader during any new run's load.
+
+One further run restarted 17 of the busiest shard's views with empty disks (`--history-factor 1 --restart-views --duration 40s`), two or three on each machine of 4 cores.
+Half had loaded their rows after 21 s and all after 27. Half served after 37 s and all after 44; the load ended 30 s after the restart. Meanwhile ack p99 was 286 ms,
+and serving views fell up to 8.3 s behind. Replicas sent 12% of the bytes. Reads of cold keys had a p99 of 46 ms.
