@@ -9,6 +9,7 @@ package rowfile
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -22,8 +23,8 @@ const (
 	attachmentName = "attachment"
 
 	// maxBlocksBytes and maxCommitBytes are the address ranges of the two mappings.
-	maxBlocksBytes = 64 << 30
-	maxCommitBytes = 4 << 30
+	maxBlocksBytes = min(64<<30, math.MaxInt/2+1)
+	maxCommitBytes = maxBlocksBytes / 16
 )
 
 // ErrUnauthentic reports files that are not a commit under the given secret.
