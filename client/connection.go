@@ -221,7 +221,7 @@ func (w *Writer) markStalled(connection *appendConnection, kind stallKind, now t
 	}
 	connection.stall, w.pipeline.isStalled = kind, true
 	w.pipeline.lastFailure = entry.Errorf(entry.CodeUnavailable, "node %s has not answered an entry for %s", connection.nodeName, w.pipeline.getOldestAttemptAge(now).Round(time.Millisecond))
-	w.selector.reportFailure(connection.nodeName, now)
+	w.selector.reportStreamFailure(connection.nodeName, now)
 }
 
 // scaleTimeout lengthens timeout for the Writer's latency and its recent changes of replica. The caller holds the mutex.

@@ -42,7 +42,7 @@ func (w *Writer) receiveResponses(connection *appendConnection) {
 	}
 	w.pipeline.handleDisconnect(entry.Errorf(entry.CodeUnavailable, "the connection to node %s ended: %v", connection.nodeName, cmp.Or(connection.responseError, err)))
 	if connection.stall == stallNone {
-		w.selector.reportFailure(connection.nodeName, time.Now())
+		w.selector.reportStreamFailure(connection.nodeName, time.Now())
 	}
 	if w.finishMove(); w.connection == connection {
 		w.connection = nil
@@ -143,7 +143,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	connection.isSlow = response.GetIsSlow()
 	// Each timely receipt allows one move from a slow replica even to one that has failed.
 	mayReturn := connection.isSlow && w.selector.failureCount == 0
-	if name := response.GetMoveTo(); name != "" && !connection.isMoving && (mayReturn || !w.selector.hasFailed(name, now)) {
+	if name := response.GetMoveTo(); name != "" && !connection.isMoving && (mayReturn || !w.selector.hasStreamFailed(name, now)) {
 		w.startMove(connection, name)
 	}
 	w.finishMove()

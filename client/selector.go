@@ -30,9 +30,11 @@ type replicaSelector struct {
 	// nodeName is the replica in use, or "".
 	nodeName string
 	// failedNames are not chosen again until every replica has failed.
-	failedNames  []string
-	failureCount int
-	failureTime  time.Time
+	failedNames []string
+	// failedStreamNames are the replicas that failed on an open append stream.
+	failedStreamNames []string
+	failureCount      int
+	failureTime       time.Time
 	// jitter, from 0 to 1, keeps the callers that failed together from timing out together.
 	jitter float64
 }
@@ -50,14 +52,21 @@ func (s *replicaSelector) listCandidates(replicas []node) []node {
 	}
 }
 
-// hasFailed reports whether the replica has failed recently. The node that proposes it cannot know that.
-func (s *replicaSelector) hasFailed(nodeName string, now time.Time) bool {
-	return now.Sub(s.failureTime) <= failureRetention && slices.Contains(s.failedNames, nodeName)
+// hasStreamFailed reports whether a stream to the replica has failed recently. The node that proposes it cannot know that.
+// A failure to connect does not count, because a move keeps the current stream until its successor is open.
+func (s *replicaSelector) hasStreamFailed(nodeName string, now time.Time) bool {
+	return now.Sub(s.failureTime) <= failureRetention && slices.Contains(s.failedStreamNames, nodeName)
+}
+
+func (s *replicaSelector) reportStreamFailure(nodeName string, now time.Time) {
+	if s.reportFailure(nodeName, now); !slices.Contains(s.failedStreamNames, nodeName) {
+		s.failedStreamNames = append(s.failedStreamNames, nodeName)
+	}
 }
 
 func (s *replicaSelector) reportFailure(nodeName string, now time.Time) {
 	if now.Sub(s.failureTime) > failureRetention {
-		s.failedNames, s.failureCount = nil, 0
+		s.failedNames, s.failedStreamNames, s.failureCount = nil, nil, 0
 	}
 	s.nodeName, s.failedNames, s.failureTime = "", append(s.failedNames, nodeName), now
 	s.failureCount, s.jitter = s.failureCount+1, rand.Float64()

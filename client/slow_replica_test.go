@@ -62,6 +62,13 @@ func TestWriterAndOutboxThatReachOnlyASlowReplicaSave(t *testing.T) {
 	})
 }
 
+func listNumberedPayloads(count int) (payloads []string) {
+	for index := range count {
+		payloads = append(payloads, strconv.Itoa(index))
+	}
+	return payloads
+}
+
 func TestStreamedUploadSavesEachEntryOnceAfterAFailedAttempt(t *testing.T) {
 	const entryCount, failingAttempt = 1200, 1000
 	for name, fail := range map[string]func([]byte, appendHandler) *api.AppendResult{
@@ -89,10 +96,7 @@ func TestStreamedUploadSavesEachEntryOnceAfterAFailedAttempt(t *testing.T) {
 						}
 					},
 				})
-				outbox, payloads := openOutbox(t, t.TempDir()), make([]string, entryCount)
-				for index := range payloads {
-					payloads[index] = strconv.Itoa(index)
-				}
+				outbox, payloads := openOutbox(t, t.TempDir()), listNumberedPayloads(entryCount)
 				enqueuePayloads(t, outbox, payloads...)
 				testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 				// The IDs of each call start at 0.
@@ -102,4 +106,44 @@ func TestStreamedUploadSavesEachEntryOnceAfterAFailedAttempt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWriterLeavesASlowReplicaForOneThatRefusedItsConnection(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.requireSaved(f.newWriter(client.WriterOptions{}), "first")
+		f.SetBehavior(fakecluster.Behavior{IsDown: true})
+		time.AfterFunc(time.Second, func() {
+			f.Nodes[1].SetBehavior(fakecluster.Behavior{
+				AlterMessage: proposeFasterReplica(f.Nodes[0].Name), InterceptAppend: func([]byte, appendHandler) *api.AppendResult { return nil },
+			})
+		})
+		writer := f.newWriter(client.WriterOptions{})
+		testutil.RequireNoError(t, writer.Connect(t.Context()))
+		f.Nodes[0].SetBehavior(fakecluster.Behavior{})
+		startTime := time.Now()
+		if f.requireSaved(writer, "second"); time.Since(startTime) > time.Second {
+			t.Errorf("the receipt took %s, expected at most 1s", time.Since(startTime))
+		}
+	})
+}
+
+func TestStreamedUploadFollowsTheCredit(t *testing.T) {
+	// The first call and the initial credit end before firstCheckedID.
+	const entryCount, firstCheckedID, credit = 1200, 600, 8
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		var maxResultCount atomic.Int64
+		f.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+			if response, ok := message.(*api.AppendResponse); ok && len(response.Results) > 0 {
+				if response.CreditEntries = credit; response.Results[0].Id >= firstCheckedID {
+					maxResultCount.Store(max(maxResultCount.Load(), int64(len(response.Results))))
+				}
+			}
+		}})
+		outbox := openOutbox(t, t.TempDir())
+		enqueuePayloads(t, outbox, listNumberedPayloads(entryCount)...)
+		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+		if count := maxResultCount.Load(); count != credit {
+			t.Errorf("the largest request had %d entries, expected the credit of %d", count, credit)
+		}
+	})
 }

@@ -55,12 +55,12 @@ func (s *submission) streamEntries(ctx context.Context) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	defer context.AfterFunc(s.client.ctx, func() { conn.Close() })()
-	stream := submissionStream{submission: s, conn: conn, window: window{size: DefaultMaxPendingEntries}, inFlight: map[uint64]streamedAttempt{}}
+	stream := submissionStream{submission: s, conn: conn, window: window{size: DefaultMaxPendingEntries, credit: initialCredit}, inFlight: map[uint64]streamedAttempt{}}
 	for next := len(s.results); err == nil && len(s.results) < len(s.entries); {
 		if err = conn.SetDeadline(time.Now().Add(resultTimeout)); err != nil {
 			break
 		}
-		freeCount := int(stream.window.size) - len(stream.inFlight)
+		freeCount := stream.window.getLimit() - len(stream.inFlight)
 		if len(stream.inFlight) == 0 || next < len(s.entries) && freeCount > 0 && stream.inFlightBytes < maxStreamedBytes && continuesSession(s.entries[next-1].data, s.entries[next].data) {
 			end, _ := s.findBatchEnd(next, freeCount, streamRequestBytes)
 			next, err = end, stream.sendRequest(next, end)
@@ -110,6 +110,7 @@ func (s *submissionStream) receiveResponse(ctx context.Context) error {
 			s.isAmbiguous[index] = attempts[i].wasAmbiguous
 		}
 	}
+	s.window.setCredit(&response)
 	for result, isSaved := s.receipts[len(s.results)]; isSaved; result, isSaved = s.receipts[len(s.results)] {
 		delete(s.receipts, len(s.results))
 		s.results = append(s.results, result)
