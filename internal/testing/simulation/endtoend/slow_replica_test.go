@@ -167,3 +167,75 @@ func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 		}
 	}
 }
+
+func TestDistantSitesAreNotSlow(t *testing.T) {
+	for name, roundTrips := range map[string][nodeCount]time.Duration{
+		"all nodes":    {150 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond},
+		"one follower": {2 * time.Millisecond, 150 * time.Millisecond, 150 * time.Millisecond},
+		"the leader":   {150 * time.Millisecond, 2 * time.Millisecond, 150 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t)
+				leader := c.waitForLeader()
+				for offset, roundTrip := range roundTrips {
+					index := slices.Index(c.nodes, leader) + offset
+					c.nodes[index%nodeCount].SetRoundTrip(c.nodes[(index+1)%nodeCount].Machine, roundTrip)
+				}
+				recorder, startTime := c.recordLatencies(0, 3, 100*time.Millisecond), time.Now()
+				var err error
+				for ; time.Since(startTime) < 5*time.Second; time.Sleep(250 * time.Millisecond) {
+					if current := c.waitForLeader(); current != leader {
+						t.Errorf("%s leads after %s, expected %s", current.name, time.Since(startTime), leader.name)
+					}
+					if names := c.listSlowNodes(); len(names) > 0 {
+						err = fmt.Errorf("the status names %q as slow, expected none", names)
+					}
+				}
+				recorder.stop()
+				if name == "one follower" {
+					testutil.ExpectFailure(t, "as slow", err)
+				} else {
+					testutil.RequireNoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+func TestResendFromASlowReplicaFailsNoCondition(t *testing.T) {
+	for _, slowCount := range []int{1, nodeCount} {
+		t.Run(fmt.Sprint(slowCount, " slow nodes"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startClusterWith(t, nodeCount, func(config *node.Config) { config.MaxLeaderStreams = 1 })
+				leaderIndex := slices.Index(c.nodes, c.waitForLeader())
+				ctx, cancel := context.WithCancel(t.Context())
+				var writers sync.WaitGroup
+				for index := range 6 {
+					added, logClient := c.startClient(fmt.Sprintf("writer-%d", index), c.grantNewKey(entry.PermissionAppend))
+					writers.Go(func() {
+						writer := logClient.NewWriter(shard, client.WriterOptions{Timeout: time.Minute})
+						defer writer.Close()
+						// A duplicate or a wrong receipt fails the next condition.
+						for lastPosition := uint64(0); wait.Sleep(ctx, 20*time.Millisecond); {
+							receipt, err := writer.AppendIf(t.Context(), lastPosition, entry.Event{Type: "scan", Key: []byte(added.name), Payload: make([]byte, payloadBytes)})
+							if lastPosition = receipt.Position; err != nil {
+								t.Errorf("a conditional append of %s is %s: %v", added.name, client.GetOutcome(err), err)
+								return
+							}
+						}
+					})
+				}
+				time.Sleep(500 * time.Millisecond)
+				faultCtx, endFault := context.WithTimeout(ctx, 8*time.Second)
+				defer endFault()
+				for offset := range slowCount {
+					limitLinksFrom(faultCtx, c.nodes[(leaderIndex+offset)%nodeCount], c.nodes, 7_500)
+				}
+				time.Sleep(10 * time.Second)
+				cancel()
+				writers.Wait()
+			})
+		})
+	}
+}
