@@ -1,11 +1,15 @@
 package admission
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const entryBytes = 1500
@@ -39,7 +43,11 @@ type bottleneck struct {
 	bytesPerSecond float64
 	baseDelay      time.Duration
 	// batchTime is the server's time for a batch, whatever its size.
-	batchTime      time.Duration
+	batchTime time.Duration
+	// maxJitter bounds a random further delay, which takes none of the server's time and keeps the order.
+	maxJitter      time.Duration
+	random         *rand.Rand
+	lastEndTime    time.Time
 	uploads        []*upload
 	now, busyUntil time.Time
 	completions    map[time.Time][]func()
@@ -73,6 +81,10 @@ func (b *bottleneck) runFor(duration time.Duration) (utilization float64) {
 func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
 	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0) + b.batchTime + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
 	endTime := b.busyUntil.Add(b.baseDelay).Round(time.Millisecond)
+	if b.maxJitter > 0 {
+		endTime = endTime.Add(max(time.Duration(b.random.Int64N(int64(b.maxJitter))).Round(time.Millisecond), b.lastEndTime.Sub(endTime)))
+		b.lastEndTime = endTime
+	}
 	b.completions[endTime] = append(b.completions[endTime], func() {
 		for _, charge := range batch.Items {
 			q.Release(charge)
@@ -100,6 +112,17 @@ func TestWindowFillsTheBottleneckWithAShortQueueAsItChanges(t *testing.T) {
 			t.Errorf("at %.0f bytes per second and a base delay of %s, utilization is %.2f and the longest delay %s", b.bytesPerSecond, b.baseDelay, utilization, b.maxDelay)
 		}
 	}
+}
+
+func TestBacklogFillsABottleneckWithJitter(t *testing.T) {
+	b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
+	b.maxJitter, b.random = 80*time.Millisecond, rand.New(rand.NewPCG(1, 1))
+	b.runFor(5 * probeInterval)
+	var failure error
+	if utilization := b.runFor(10 * probeInterval); utilization < 0.85 {
+		failure = fmt.Errorf("the utilization is %.3f, expected at least 0.85", utilization)
+	}
+	testutil.ExpectFailure(t, "the utilization is", failure)
 }
 
 func TestFixedCostOfBatchesDoesNotFillTheBottleneck(t *testing.T) {
