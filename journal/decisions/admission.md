@@ -66,3 +66,17 @@ No live append failed. The last two rows precede the restart for resent entries,
 
 - With saturated disks, the neighbor's p99 was 3.1 to 3.3 times its normal value in 4 of 42 simulated runs.
 - Snapshots and served catch-up reads do not yield, and a replica does not recognize a copy of an entry that another connection has queued.
+
+## Open: jitter counts as a queue
+
+On a saturated machine, one conditional writer of `TestCheckerCatchesTwoSavesWithOneCondition` saved nothing for two minutes, while its replica reported an overload at 133 events/s.
+The window's formula gives such a rate. If a cause other than the queue makes the delay D exceed `baseDelay + target/2`, the rate settles at `reservedBytes / (D - baseDelay - target/2)`:
+4 KiB in 30 ms is 133 small entries a second. That run was not reproduced, but `TestBacklogFillsABottleneckWithJitter` shows the mechanism with up to 80 ms of jitter.
+
+| Option | Utilization in that test | Other effect |
+|---|---|---|
+| Today | 0.013 | |
+| `minReservedBytes` of 32 KiB | 0.076 | The longest delay at 3 MB/s rises to 56 ms, beyond its test's limit |
+| A target of four times the excess of a drain's last probe over the base delay | 0.26 | Shards get unequal shares (0.70 and 0.30), and two delay limits fail |
+
+Neither was kept. One probe cannot tell jitter from another replica's queue. A fix probably has to test whether a larger window raises the rate, and keep it if so.
