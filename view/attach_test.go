@@ -45,10 +45,10 @@ func listSharedFiles(options Options, pattern string) []string {
 	return testutil.Must(filepath.Glob(filepath.Join(options.SharedMemoryDirectory, "chainlog-*", "*", pattern)))
 }
 
-func hasSharedText(options Options, text string) (isFound bool) {
+func hasSharedMarker(options Options) (isFound bool) {
 	synctest.Wait()
 	for _, path := range listSharedFiles(options, "*") {
-		isFound = isFound || bytes.Contains(testutil.Must(os.ReadFile(path)), []byte(text))
+		isFound = isFound || bytes.Contains(testutil.Must(os.ReadFile(path)), []byte("marker"))
 	}
 	return isFound
 }
@@ -81,14 +81,14 @@ func TestKilledViewAttachesAndAppliesTheTombstonesOfItsDowntime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, options := newFixture(t), newSharedOptions(t)
 			_, position := f.killAfterSave(t, options)
-			if !hasSharedText(options, "marker") {
+			if !hasSharedMarker(options) {
 				t.Fatal("shared memory lacks the marker before its erasure")
 			}
 			if f.admin.EraseEvent("k", position, 0); isCompacted {
 				f.Compact()
 			}
 			f.requireStart(f.Source, options, position).requireIndex(t, map[string]string{"k": "old;", "other": "kept;"})
-			if hasSharedText(options, "marker") {
+			if hasSharedMarker(options) {
 				t.Error("shared memory has erased content")
 			}
 		})
@@ -117,7 +117,7 @@ func TestViewThatIsKilledDuringARebuildHidesTheRowAndRepeatsIt(t *testing.T) {
 				v.killProcess(t)
 			}
 			f.requireStart(f.Source, options, f.Log.GetPosition()).requireIndex(t, map[string]string{"k": "a;b;c;"})
-			if hasSharedText(options, "marker") {
+			if hasSharedMarker(options) {
 				t.Error("shared memory has erased content")
 			}
 		})
@@ -226,5 +226,62 @@ func TestCloseLeavesOnlyLargeRowsInSharedMemoryAndWritesNoneOfThem(t *testing.T)
 		if files := listSharedFiles(options, "*"); len(files) != 0 {
 			t.Errorf("a deleted cache directory has left %v", files)
 		}
+	})
+}
+
+func TestViewDeletesItsRowsInAnEarlierSharedMemoryDirectory(t *testing.T) {
+	for _, newOptions := range []func(*testing.T) Options{newSharedOptions, newPrivateOptions} {
+		synctest.Test(t, func(t *testing.T) {
+			f, earlier, options := newFixture(t), newSharedOptions(t), newOptions(t)
+			options.CacheDirectory = earlier.CacheDirectory
+			savedPosition, sharedPosition := f.killAfterSave(t, earlier)
+			f.admin.EraseEvent("k", sharedPosition, 0)
+			if f.requireStart(f.Source, options, savedPosition); hasSharedMarker(earlier) {
+				t.Error("the earlier SharedMemoryDirectory has erased content")
+			}
+		})
+	}
+}
+
+func TestCloseDuringARebuildLeavesNoErasedContent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const paddingBytes = 1 << 20
+		f, options := newFixture(t), newSharedOptions(t)
+		f.definition.Reduce, f.definition.NewIndex = newPaddedReduce(paddingBytes), nil
+		f.appendToKeys(0, smallSaveBytes/paddingBytes+1, "expiring", "b")
+		f.admin.AppendEvent("plain", "k", "a")
+		erased := f.admin.AppendEvent("plain", "k", "marker")
+		v := f.openView(unreachableHistorySource{f.Source}, options)
+		if v.getAtHead("k"); !hasSharedMarker(options) {
+			t.Fatal("shared memory lacks the marker before its erasure")
+		}
+		f.admin.EraseEvent("k", erased, 0)
+		v.getAtHead("other")
+		if testutil.RequireNoError(t, v.Close()); hasSharedMarker(options) {
+			t.Error("shared memory has content whose tombstone the closed view had applied")
+		}
+	})
+}
+
+func TestAttachedViewLoadsThePayloadsThatWereMissingAtTheKill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newPayloadFixture(t)
+		f.appendSnapshot(f.openAttesters()...)
+		source, options := &payloadSource{Source: f.Source}, newSharedOptions(t)
+		v := f.openView(source, options)
+		v.requireMissingKeys("k", "other")
+		position := f.admin.AppendEvent("plain", "small", "later")
+		v.getAtHead("small")
+		v.killProcess(t)
+		v.shards.Load().byName[testShard].deleteSavedState()
+
+		v = f.openView(source, options)
+		if v.requireMissingKeys("k", "other"); v.getStatus().ResumedFrom != position {
+			t.Fatalf("ResumedFrom is %d, expected %d", v.getStatus().ResumedFrom, position)
+		}
+		v.requirePayload("k", "last")
+		source.hasPayloadParts.Store(true)
+		v.requireMissingKeys()
+		v.requirePayload("other", "other")
 	})
 }

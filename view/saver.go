@@ -200,7 +200,8 @@ func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	a.headerWrite.Wait()
 	if a.shard.table.changes = nil; ctx.Err() == nil && !isOutage(cause) {
 		a.shard.deleteKeptRows()
-	} else if needsSave {
+	} else if needsSave || len(a.shard.table.rebuilds.rows) != 0 {
+		// A pending row has erased content.
 		a.shard.deleteSharedRows()
 	}
 }

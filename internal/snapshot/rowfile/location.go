@@ -48,17 +48,18 @@ func checkUserDirectory(root string) error {
 	return nil
 }
 
-// FindDirectory returns the directory of the File. Without one, the error is fs.ErrNotExist.
+// FindDirectory returns the directory of the File, which may be in an earlier Root. Without one, the error is fs.ErrNotExist.
 func (l Location) FindDirectory() (string, error) {
 	reference, err := os.ReadFile(l.ReferencePath)
 	if err != nil {
 		return "", err
 	}
 	directory := string(reference)
-	if filepath.Dir(directory) != getUserDirectory(l.Root) {
+	root := filepath.Dir(filepath.Dir(directory))
+	if filepath.Dir(directory) != getUserDirectory(root) {
 		return "", fs.ErrNotExist
 	}
-	if err := checkUserDirectory(l.Root); err != nil {
+	if err := checkUserDirectory(root); err != nil {
 		return "", err
 	}
 	owner, err := os.ReadFile(filepath.Join(directory, ownerName))
@@ -70,10 +71,13 @@ func (l Location) FindDirectory() (string, error) {
 
 // Create replaces the File by one that has no record and zero metadata.
 func (l Location) Create() (_ *File, err error) {
+	if err := l.Remove(); err != nil {
+		return nil, err
+	}
 	if err := os.Mkdir(getUserDirectory(l.Root), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	if err := errors.Join(checkUserDirectory(l.Root), l.Remove()); err != nil {
+	if err := checkUserDirectory(l.Root); err != nil {
 		return nil, err
 	}
 	directory := filepath.Join(getUserDirectory(l.Root), rand.Text())
@@ -99,11 +103,13 @@ func (l Location) Create() (_ *File, err error) {
 	return f, nil
 }
 
-// Open locks the File and undoes the changes since its last commit. Without a File, the error is fs.ErrNotExist.
+// Open locks the File and undoes the changes since its last commit. Without a File in Root, the error is fs.ErrNotExist.
 func (l Location) Open() (*File, error) {
 	directory, err := l.FindDirectory()
 	if err != nil {
 		return nil, err
+	} else if filepath.Dir(directory) != getUserDirectory(l.Root) {
+		return nil, fs.ErrNotExist
 	}
 	f, err := openFiles(directory, l.Secret, 0)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -183,6 +184,9 @@ func (r *viewRunner) close() {
 		if err = errors.Join(err, os.RemoveAll(r.getCacheDirectory(index))); err != nil {
 			r.Logger.Warn("a view did not close cleanly", "error", err)
 		}
+	}
+	if err := rowfile.RemoveOrphans(rowfile.DefaultRoot); err != nil {
+		r.Logger.Warn("the views' rows remain in shared memory", "error", err)
 	}
 }
 
