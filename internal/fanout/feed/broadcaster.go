@@ -100,14 +100,18 @@ func (b *broadcaster) sendWhileMembersRemain(next uint64) {
 	var group pageGroup
 	idleTimer := time.NewTimer(groupInterval)
 	defer idleTimer.Stop()
-	for isRunning, isIdle := true, false; isRunning; {
+	for isIdle := false; ; {
 		changed, own := b.feed.changed.GetChannel(), getPlacement(b.feed.options.Replica)
 		pages := b.feed.listPages(next, math.MaxInt)
 		b.mutex.Lock()
 		pages, next = b.memberSet.skipDeliveredPages(pages, next, b.feed.getCounters().position)
-		isRunning = len(b.memberSet.members) > 0
+		isRunning := len(b.memberSet.members) > 0
 		b.isRunning = isRunning
 		b.mutex.Unlock()
+		// A member that joins from now on belongs to the trees of the next goroutine.
+		if !isRunning {
+			return
+		}
 
 		// The members are checked after the pages were chosen, so the epoch reflects every revocation in them.
 		// Pages that only extend the open group need no check yet.
@@ -135,13 +139,12 @@ func (b *broadcaster) sendWhileMembersRemain(next uint64) {
 			// The other replicas may not be idle, so the group stays open and is sent again if it grows.
 			send()
 		}
-		if isIdle = false; isRunning {
-			select {
-			case <-changed:
-			case <-b.hasNewMembers:
-			case <-idleTimer.C:
-				isIdle = true
-			}
+		isIdle = false
+		select {
+		case <-changed:
+		case <-b.hasNewMembers:
+		case <-idleTimer.C:
+			isIdle = true
 		}
 	}
 }
