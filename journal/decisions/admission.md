@@ -71,12 +71,14 @@ No live append failed. The last two rows precede the restart for resent entries,
 
 On a saturated machine, one conditional writer of `TestCheckerCatchesTwoSavesWithOneCondition` saved nothing for two minutes, while its replica reported an overload at 133 events/s.
 The window's formula gives such a rate. If a cause other than the queue makes the delay D exceed `baseDelay + target/2`, the rate settles at `reservedBytes / (D - baseDelay - target/2)`:
-4 KiB in 30 ms is 133 small entries a second. That run was not reproduced, but `TestBacklogFillsABottleneckWithJitter` shows the mechanism with up to 80 ms of jitter.
+4 KiB in 30 ms is 133 small entries a second. A second run failed alike, at 19 events/s. `TestBacklogFillsABottleneckWithJitter` shows the mechanism with up to 80 ms of jitter.
 
 | Option | Utilization in that test | Other effect |
 |---|---|---|
-| Today | 0.013 | |
+| No minimum rate | 0.013 | |
 | `minReservedBytes` of 32 KiB | 0.076 | The longest delay at 3 MB/s rises to 56 ms, beyond its test's limit |
 | A target of four times the excess of a drain's last probe over the base delay | 0.26 | Shards get unequal shares (0.70 and 0.30), and two delay limits fail |
+| A minimum of 512 KiB/s at any commit rate | 0.044 | Shards get unequal shares (0.30 and 0.71) |
+| A minimum of 1 MiB/s, while the node commits less | 0.070 | On a path slower than that, each node may queue 256 KiB |
 
-Neither was kept. One probe cannot tell jitter from another replica's queue. A fix probably has to test whether a larger window raises the rate, and keep it if so.
+The last was kept. It prevents starvation, but does not fix the utilization. One probe cannot tell jitter from another replica's queue. A fix probably has to test whether a larger window raises the rate, and keep it if so.

@@ -85,14 +85,18 @@ func (n *Node) recordSample(now time.Time, isDelayed bool) {
 }
 
 // recordBacklog counts a backlogged shard, which last called it at previousTime. It returns that shard's
-// equal share of the node's commit rate, or of minRate if that is higher.
-func (n *Node) recordBacklog(now, previousTime time.Time, minRate float64) (bytesPerSecond float64) {
+// equal share of the node's reserved bytes. The shard's rate settles at that share divided by excessDelay.
+func (n *Node) recordBacklog(now, previousTime time.Time, excessDelay time.Duration) int64 {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	if previousTime.Before(n.intervalStart) {
 		n.current.backloggedShardCount++
 	}
-	return max(n.commitRate, minRate) / float64(max(n.current.backloggedShardCount, n.previous.backloggedShardCount, 1))
+	reservedBytes := max(n.commitRate*reservedDelay.Seconds(), minReservedBytes)
+	if n.commitRate < minBytesPerSecond {
+		reservedBytes = max(reservedBytes, minBytesPerSecond*min(excessDelay, maxExcessDelay).Seconds())
+	}
+	return int64(reservedBytes / float64(max(n.current.backloggedShardCount, n.previous.backloggedShardCount, 1)))
 }
 
 // isCongested reports whether appends have recently queued on the node.

@@ -114,6 +114,19 @@ func TestWindowFillsTheBottleneckWithAShortQueueAsItChanges(t *testing.T) {
 	}
 }
 
+func TestBacklogKeepsAMinimumRateWithJitter(t *testing.T) {
+	for _, maxJitter := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
+		b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
+		b.maxJitter, b.random = maxJitter, rand.New(rand.NewPCG(1, 1))
+		b.runFor(5 * probeInterval)
+		// Drains take the rest.
+		rate, expected := b.runFor(10*probeInterval)*b.bytesPerSecond, 0.5*minBytesPerSecond
+		if t.Logf("with a jitter of %s, the rate is %.0f bytes per second", maxJitter, rate); rate < expected {
+			t.Errorf("expected at least %.0f", expected)
+		}
+	}
+}
+
 func TestBacklogFillsABottleneckWithJitter(t *testing.T) {
 	b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
 	b.maxJitter, b.random = 80*time.Millisecond, rand.New(rand.NewPCG(1, 1))
