@@ -10,6 +10,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. The likely cause, [doubled timeouts](decisions/writer-connections.md), is fixed; 20 simulated seeds of this case show no stall since. |
 | Moves | The controller may still wait without end for a spare whose `object_store` is wrong, or whose disk fills during the copy. |
-| Proxy | A cursor's check and its read are two requests, so a resume from a bare position could miss a restore between them. |
 | Nodes | A Raft step logs synchronously and can run on a peer's reader, so a blocked standard error could stall that peer's traffic. |
 | Object store | The schedule of rewrites assumes 8 MiB/s for each shard, so more than 32 shards that rewrite at once could overrun the erasure deadline. |

@@ -85,7 +85,7 @@ func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
 
 func (app *application) readShard(ctx context.Context, shard entry.ShardName, options readOptions) error {
 	from, to := max(options.from, options.after.Position+1), cmp.Or(options.to, math.MaxUint64)
-	recordDelivery := func(client.Cursor) {}
+	recordDelivery := func(client.Cursor) error { return nil }
 	if app.proxyCursors != nil {
 		var err error
 		if recordDelivery, err = app.proxyCursors.BeginRead(ctx, shard, max(options.from, 1)-1, options.isFollowing); err != nil {
@@ -131,7 +131,9 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		}
 		records := batch.Records[:min(uint64(len(batch.Records)), to-position)]
 		position += uint64(len(records))
-		recordDelivery(client.Cursor{Position: position, ChainHash: records[len(records)-1].ChainHash})
+		if err := recordDelivery(client.Cursor{Position: position, ChainHash: records[len(records)-1].ChainHash}); err != nil {
+			return err
+		}
 		app.printRecords(records)
 		if err := app.flushOutput(); err != nil {
 			return err

@@ -46,18 +46,37 @@ func NewCursorStore(logClient *client.Client, directory string) *CursorStore {
 
 // BeginRead fails if the caller may have read up to resumedPosition in a history that the shard has given up. That is 0
 // for a read from the genesis or from a cursor. recordDelivery must get the last record of each batch before it is sent.
-func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64, isSubscription bool) (recordDelivery func(client.Cursor), _ error) {
-	recordDelivery, err := s.beginRecording(ctx, shard, primaryExtension, resumedPosition)
-	switch {
-	case err == nil && resumedPosition != 0:
-		if _, err := s.beginRecording(ctx, shard, fallbackExtension, resumedPosition); err != nil {
-			return nil, err
+// Its first call repeats the check, since a restore can precede the first batch. Later batches extend that one's chain.
+func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64, isSubscription bool) (recordDelivery func(client.Cursor) error, _ error) {
+	extension := primaryExtension
+	checkCursors := func() (func(client.Cursor), error) {
+		recordCursor, err := s.beginRecording(ctx, shard, extension, resumedPosition)
+		if err == nil && resumedPosition != 0 {
+			_, err = s.beginRecording(ctx, shard, fallbackExtension, resumedPosition)
 		}
-	case err != nil && resumedPosition == 0 && !isSubscription && entry.GetCode(err) != entry.CodeCorruptData:
-		// A subscription would outlast the failure, and advance the fallback beyond a lagging replica too.
-		return s.beginRecording(ctx, shard, fallbackExtension, 0)
+		return recordCursor, err
 	}
-	return recordDelivery, err
+	recordCursor, err := checkCursors()
+	// A subscription would outlast the failure, and advance the fallback beyond a lagging replica too.
+	if err != nil && resumedPosition == 0 && !isSubscription && entry.GetCode(err) != entry.CodeCorruptData {
+		extension = fallbackExtension
+		recordCursor, err = checkCursors()
+	}
+	if err != nil {
+		return nil, err
+	}
+	isFirstBatch := true
+	return func(delivered client.Cursor) error {
+		if isFirstBatch {
+			// If this finds a restore, the batch may be of either history, so recordCursor counts it as abandoned.
+			if _, err := checkCursors(); err != nil {
+				return err
+			}
+			isFirstBatch = false
+		}
+		recordCursor(delivered)
+		return nil
+	}, nil
 }
 
 // beginRecording is BeginRead for the shard's file with extension. It fails if that file's cursor cannot be checked.

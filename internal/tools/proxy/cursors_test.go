@@ -15,7 +15,7 @@ func TestNoPositionOfAnAbandonedHistoryIsResumed(t *testing.T) {
 	cluster, directory := fakecluster.Start(t, 1), t.TempDir()
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
 	// Each read has a new store, as after a restart.
-	beginRead := func(resumedPosition uint64) (func(client.Cursor), error) {
+	beginRead := func(resumedPosition uint64) (func(client.Cursor) error, error) {
 		return NewCursorStore(logClient, directory).BeginRead(t.Context(), fakecluster.Shard, resumedPosition, false)
 	}
 	for range 9 {
@@ -24,11 +24,11 @@ func TestNoPositionOfAnAbandonedHistoryIsResumed(t *testing.T) {
 	current := testutil.Must(logClient.GetRecord(t.Context(), fakecluster.Shard, 10))
 	// The shard has another entry at position 5, and none at 20.
 	for _, abandonedPosition := range []uint64{5, 20} {
-		testutil.Must(beginRead(0))(client.Cursor{Position: abandonedPosition})
+		testutil.RequireNoError(t, testutil.Must(beginRead(0))(client.Cursor{Position: abandonedPosition}))
 		for range 2 {
 			_, err := beginRead(abandonedPosition)
 			testutil.RequireCode(t, err, entry.CodeChainMismatch)
-			testutil.Must(beginRead(0))(client.Cursor{Position: current.Position, ChainHash: current.ChainHash})
+			testutil.RequireNoError(t, testutil.Must(beginRead(0))(client.Cursor{Position: current.Position, ChainHash: current.ChainHash}))
 		}
 		_, err := beginRead(abandonedPosition + 1)
 		testutil.RequireNoError(t, err)
@@ -41,7 +41,7 @@ func TestSubscriptionDoesNotBeginWithoutARecordOfItsDeliveries(t *testing.T) {
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
 	testutil.Must(logClient.GetShardID(t.Context(), fakecluster.Shard)) // A cancelled load of the registry has either of two codes.
 	store := NewCursorStore(logClient, t.TempDir())
-	testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(client.Cursor{Position: 1})
+	testutil.RequireNoError(t, testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(client.Cursor{Position: 1}))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // The latest delivery cannot be checked, as in an outage.
 	_, err := store.BeginRead(ctx, fakecluster.Shard, 0, true)
@@ -53,7 +53,7 @@ func TestBoundedReadIsRecordedAfterAFailedCursorCheck(t *testing.T) {
 	cluster, directory := fakecluster.Start(t, 1), t.TempDir()
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
 	// Each read has a new store, as after a restart.
-	beginRead := func(ctx context.Context, resumedPosition uint64) (func(client.Cursor), error) {
+	beginRead := func(ctx context.Context, resumedPosition uint64) (func(client.Cursor) error, error) {
 		return NewCursorStore(logClient, directory).BeginRead(ctx, fakecluster.Shard, resumedPosition, false)
 	}
 	getCursor := func(position uint64) client.Cursor {
@@ -67,14 +67,14 @@ func TestBoundedReadIsRecordedAfterAFailedCursorCheck(t *testing.T) {
 	for _, position := range []uint64{3, 8} {
 		for _, isAbandoned := range []bool{false, true} {
 			directory = t.TempDir()
-			testutil.Must(beginRead(t.Context(), 0))(getCursor(5))
+			testutil.RequireNoError(t, testutil.Must(beginRead(t.Context(), 0))(getCursor(5)))
 			delivered := getCursor(position)
 			if isAbandoned {
 				delivered.ChainHash[0]++
 			}
-			testutil.Must(beginRead(outageCtx, 0))(delivered)
+			testutil.RequireNoError(t, testutil.Must(beginRead(outageCtx, 0))(delivered))
 			// A later delivery from the current history must not hide that one.
-			testutil.Must(beginRead(t.Context(), 0))(getCursor(10))
+			testutil.RequireNoError(t, testutil.Must(beginRead(t.Context(), 0))(getCursor(10)))
 			if _, err := beginRead(t.Context(), position); isAbandoned {
 				testutil.RequireCode(t, err, entry.CodeChainMismatch)
 			} else {
@@ -85,4 +85,26 @@ func TestBoundedReadIsRecordedAfterAFailedCursorCheck(t *testing.T) {
 	// Neither cursor can be checked, so neither may be replaced.
 	_, err := beginRead(outageCtx, 0)
 	testutil.RequireCode(t, err, entry.CodeCanceled)
+}
+
+func TestHistoryThatIsAbandonedBeforeTheFirstBatchIsDetected(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.Start(t, 1)
+	logClient := cluster.NewClient(cluster.Country.AdminSigner)
+	for range 9 {
+		cluster.Log.Admin.AppendEvent("scan", "box", "")
+	}
+	current := client.Cursor{Position: 10, ChainHash: testutil.Must(logClient.GetRecord(t.Context(), fakecluster.Shard, 10)).ChainHash}
+	for _, resumedPosition := range []uint64{5, 0} {
+		store := NewCursorStore(logClient, t.TempDir())
+		recordDelivery := testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, resumedPosition, true))
+		// From here on the shard lacks the latest delivery, as after a restore.
+		testutil.RequireNoError(t, testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(client.Cursor{Position: 5}))
+		err := recordDelivery(current)
+		if resumedPosition == 0 {
+			testutil.RequireNoError(t, err)
+			_, err = store.BeginRead(t.Context(), fakecluster.Shard, 5, true)
+		}
+		testutil.RequireCode(t, err, entry.CodeChainMismatch)
+	}
 }
