@@ -22,7 +22,9 @@ type ReceiptTree interface {
 
 // ReceiptHead is a majority-signed head without what a writer can compute: its origin and its root.
 type ReceiptHead struct {
-	Size             uint64
+	Size uint64
+	// Sequence orders a replica's heads of one Size, which different replica sets have signed. It is not sent.
+	Sequence         uint64
 	signatures       []byte
 	registryPosition uint64
 }

@@ -82,7 +82,7 @@ func (w *headWaiters) restartTimeout() {
 
 func (w *headWaiters) publishHead(head *transport.ReceiptHead) {
 	w.mutex.Lock()
-	if w.head == nil || head.Size >= w.head.Size {
+	if w.head == nil || head.Size > w.head.Size || head.Size == w.head.Size && head.Sequence >= w.head.Sequence {
 		w.head = head
 	}
 	if w.replaced != nil {

@@ -121,7 +121,9 @@ func (s *Runner) performHeadEffects(effects replica.HeadEffects) {
 	// Receipts leave last, so that this replica serves every position for which it has sent one.
 	if effects.Head != nil && s.heads.replaceHead(effects) {
 		s.syncs.markDirty()
-		s.queue.PublishHead(transport.NewReceiptHead(effects.Head, s.env.GetRegistry().GetPosition()))
+		head := transport.NewReceiptHead(effects.Head, s.env.GetRegistry().GetPosition())
+		head.Sequence = effects.HeadSequence
+		s.queue.PublishHead(head)
 	}
 }
 
