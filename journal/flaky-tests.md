@@ -48,3 +48,10 @@ one at a time. Each promise test has its own process, because their recorders sl
 
 In one CI run, `TestEvictedEventsUnderAnotherHostsLink` got a complete erasure although the store was offline, so its fault had missed. The node presumably
 still had the record in memory. The test now restarts the node when it takes the store away.
+
+## Undetectable damage in the test of a reboot with a corrupt log
+
+`TestRecoverKeepsEveryReceiptAfterARebootWithACorruptLog` once waited in vain for `status` to name `recover`. No node logged damage, and the former leader confirmed its disk with a floor,
+after all three had started. The test assumed that later receipts imply later batches in the leader's log, but followers commit without its disk. A flipped bit in the last batch
+is a torn write, and one in a recycled file is nothing; the logs do not tell which happened. The setup now requires a `CorruptionError` from `wal.Check`.
+`TestRebootWithACorruptLastBatchKeepsEveryReceiptWithoutRecover` covers the last batch: the shard waits for the only other copy and loses no receipt.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -64,7 +65,7 @@ func TestReplicaThatLostAcknowledgedEntriesWaitsForTheOnlyOtherCopy(t *testing.T
 func corruptOneOfTwoCopies(f *fixture) (holder *devcluster.Process) {
 	repeatUntilCorrupted(f, func() (isCorrupted bool) {
 		holder = loseOneOfTwoCopies(f, func(process *devcluster.Process, _ string) {
-			isCorrupted = corruptEntry(f, process, []byte(f.shard.GetLatestEvent().Type))
+			isCorrupted = corruptEntry(f, process, []byte(f.shard.GetLatestEvent().Type), damageLastBatch, damageEarlierBatch)
 		})
 		return isCorrupted
 	})
@@ -89,26 +90,63 @@ func repeatUntilCorrupted(f *fixture, attempt func() (isCorrupted bool)) {
 	f.t.Fatalf("the write-ahead log lacked the entry to damage in %d attempts", attemptLimit)
 }
 
-// corruptEntry damages the write-ahead log's copy of the event of eventType, and reports whether there is one.
-func corruptEntry(f *fixture, process *devcluster.Process, eventType []byte) bool {
-	paths, err := filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*.wal"))
+// damageKind is what a flipped bit does to the replay of a write-ahead log.
+type damageKind int
+
+const (
+	// damageUnusedSpace changes no record: the bit is in a recycled file or an incomplete write.
+	damageUnusedSpace damageKind = iota
+	// damageLastBatch looks like a torn write, unless the restart marker names the batch.
+	damageLastBatch
+	// damageEarlierBatch is a wal.CorruptionError.
+	damageEarlierBatch
+)
+
+// corruptEntry flips a bit in the last occurrence of pattern in a file of the write-ahead log, provided that
+// the damage is one of kinds, and reports whether it did.
+func corruptEntry(f *fixture, process *devcluster.Process, pattern []byte, kinds ...damageKind) bool {
+	directory := filepath.Join(process.DataDirectory, "wal")
+	intact, err := wal.Check(directory, "", nil)
+	f.requireNoError("check the write-ahead log", err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*.wal"))
 	f.requireNoError("list the write-ahead log", err)
 	for _, path := range slices.Backward(paths) {
 		content, err := os.ReadFile(path)
 		f.requireNoError("read the write-ahead log", err)
-		if offset := bytes.LastIndex(content, eventType); offset >= 0 {
-			f.requireNoError("damage the write-ahead log", os.WriteFile(path, flipBit(content, offset), 0o600))
+		offset := bytes.LastIndex(content, pattern)
+		if offset < 0 {
+			continue
+		}
+		f.requireNoError("damage the write-ahead log", os.WriteFile(path, flipBit(slices.Clone(content), offset), 0o600))
+		kind := classifyDamage(f, directory, intact)
+		if slices.Contains(kinds, kind) {
 			return true
 		}
+		f.t.Logf("offset %d of %s has damageKind %d, expected one of %v", offset, path, kind, kinds)
+		f.requireNoError("restore the write-ahead log", os.WriteFile(path, content, 0o600))
 	}
 	return false
+}
+
+// classifyDamage compares the write-ahead log in directory with intact, its report before the damage.
+func classifyDamage(f *fixture, directory string, intact wal.Report) damageKind {
+	report, err := wal.Check(directory, "", nil)
+	if report.Damage != nil {
+		return damageEarlierBatch
+	}
+	f.requireNoError("check the damaged write-ahead log", err)
+	if report.LastSequence < intact.LastSequence {
+		return damageLastBatch
+	}
+	return damageUnusedSpace
 }
 
 // rebootWithCorruptLog stops every node as a reboot does, and damages an entry in the leader's write-ahead log.
 func rebootWithCorruptLog(f *fixture) {
 	repeatUntilCorrupted(f, func() bool {
 		damaged := f.MustFindLeader(mainShard)
-		// Damage to the last write would pass for a torn one, so later entries must follow it.
+		// Damage to the last write would pass for a torn one, so later entries must follow it. Their receipts do not
+		// prove that they do, since the followers commit without the leader's disk.
 		// On a slow machine, a node's first wipe of its log falls among them, so there are several candidates.
 		var eventTypes [][]byte
 		for range 8 {
@@ -119,7 +157,7 @@ func rebootWithCorruptLog(f *fixture) {
 		for _, process := range f.Nodes {
 			f.requireNoError("reboot", process.SimulateReboot())
 		}
-		return slices.ContainsFunc(eventTypes, func(eventType []byte) bool { return corruptEntry(f, damaged, eventType) })
+		return slices.ContainsFunc(eventTypes, func(eventType []byte) bool { return corruptEntry(f, damaged, eventType, damageEarlierBatch) })
 	})
 }
 
@@ -133,6 +171,27 @@ func TestOnlyReplicaKeepsEveryReceiptThroughPowerLoss(t *testing.T) {
 		f.MustStart(f.Nodes...)
 	}
 	requireNoViolation(t, f.finishHistory(), "saved")
+}
+
+// Without the restart marker, no node detects damage to its last batch. The peers' answers must restore the entry.
+func TestRebootWithACorruptLastBatchKeepsEveryReceiptWithoutRecover(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, fixtureOptions{})
+	repeatUntilCorrupted(f, func() bool {
+		damaged, lagging := f.Nodes[0], f.Nodes[2]
+		f.waitUntilHealthy()
+		lagging.Kill()
+		f.expectAvailability(lagging)
+		// The last receipt depends on the copy that is damaged.
+		f.appendEntries(3)
+		for _, process := range f.Nodes {
+			f.requireNoError("reboot", process.SimulateReboot())
+		}
+		return corruptEntry(f, damaged, []byte(f.shard.GetLatestEvent().Type), damageLastBatch)
+	})
+	f.MustStart(f.Nodes[0], f.Nodes[2])
+	expectOutageUntilStarted(f, f.Nodes[1])
+	requireNoViolation(t, f.finishHistory(), "saved", "outages")
 }
 
 func TestRecoverKeepsEveryReceiptAfterARebootWithACorruptLog(t *testing.T) {
