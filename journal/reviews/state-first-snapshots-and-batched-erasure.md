@@ -12,6 +12,7 @@ Model-reviewed: 964c619, ec4a894, 3cebcc8, 85bc88f, 6631895, eb8ab7a, 713cc20 an
 
 `initial_log_age` remains unsafe outside a temporary cluster, and the manual says so. A replica that starts empty, such as a moved one, backdates an idle
 shard while it leads. The age is subtracted after the median of the clocks, so one node's setting suffices. An age recorded in the shard's definition would remove both.
+Pings now carry the age, and it needs a majority, which could as well set its clocks back (`TestInitialLogAgeOfOneNodeBackdatesNoShard`). That needs no new signed format.
 
 ## Read, with no defect found
 

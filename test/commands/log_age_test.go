@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -39,5 +40,22 @@ func TestInitialLogAgeBackdatesOnlyNewShards(t *testing.T) {
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	if actual, maxTime := appendAndGetLogTime("nl/ams"), time.Now().Add(-logAge/2); actual.After(maxTime) {
 		t.Errorf("the new shard has the log time %s, expected at most %s", actual, maxTime)
+	}
+}
+
+func TestInitialLogAgeOfOneNodeBackdatesNoShard(t *testing.T) {
+	t.Parallel()
+	minTime := time.Now().Add(-time.Hour)
+	// The first node founds each shard, and so proposes its genesis.
+	logAge := node.Duration(48 * time.Hour)
+	shards := []entry.ShardName{"nl/ams", "nl/rtm", "nl/vli"}
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: shards, ConfigureNode: func(config *node.Config) {
+		config.InitialLogAge, logAge = logAge, 0
+	}})
+	for _, shard := range shards {
+		cluster.MustRun(`{"key":"box","type":"scanned"}`, "append", string(shard))
+		if actual := harness.DecodeLines[struct{ Timestamp time.Time }](t, cluster.MustRun("", "read", string(shard)))[0].Timestamp; actual.Before(minTime) {
+			t.Errorf("%s starts at the log time %s, expected at least %s", shard, actual, minTime)
+		}
 	}
 }

@@ -384,6 +384,7 @@ func (n *Node) completeEnvironment() {
 	env.Network = peer.NewNetwork(env.Self, n.credentials.certificate.Load, (*peerHandler)(n), n.logger)
 	env.Network.Locator = n.credentials.locator
 	env.InitialLogAge = time.Duration(n.config.InitialLogAge)
+	env.Monitor.SetInitialLogAge(env.InitialLogAge)
 	env.Scheduler = schedule.New(schedule.Config{RoundInterval: time.Duration(n.config.RoundInterval), ReadRequests: transport.PollStreams, Flush: func() {
 		env.Log.Flush()
 		env.Network.Flush()

@@ -64,6 +64,8 @@ type Peer struct {
 	lateNode NodeID
 	// clockOffset is the node's wall clock minus the local monotonic clock, in microseconds.
 	clockOffset int64
+	// initialLogAge is the node's argument of SetInitialLogAge.
+	initialLogAge time.Duration
 }
 
 type peerRecord struct {
@@ -99,6 +101,7 @@ type Monitor struct {
 	space              SpaceLevel
 	streamCount        int
 	lastTick           time.Duration
+	initialLogAge      time.Duration
 	slowness           slownessState
 }
 
@@ -163,7 +166,11 @@ func (m *Monitor) EncodePing(to NodeID) []byte {
 	peer := m.peers[to]
 	flags := packFlags(peer == nil || !peer.isHeard(), m.isDeclining(), m.space == SpaceBelowReserve, m.space == SpaceExhausted,
 		reservedFlag, reservedFlag, peer != nil && peer.link.exceedsLimit, m.slowness.slowReplicaCount > 0)
-	return appendNumbers([]byte{formatVersion}, flags|uint64(m.findLateNode(to))<<lateNodeShift, uint64(m.clock().Wall), uint64(m.streamCount))
+	ping := appendNumbers([]byte{formatVersion}, flags|uint64(m.findLateNode(to))<<lateNodeShift, uint64(m.clock().Wall), uint64(m.streamCount))
+	if m.initialLogAge != 0 {
+		ping = appendNumbers(ping, uint64(m.initialLogAge))
+	}
+	return ping
 }
 
 // ReceivePing processes the result of another node's EncodePing.
@@ -184,6 +191,10 @@ func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 	wallTime := int64(d.ReadUvarint())
 	clockOffset := wallTime - m.clock().Monotonic.Microseconds()
 	streamCount := int(min(d.ReadUvarint(), math.MaxInt32))
+	var initialLogAge time.Duration
+	if d.HasMore() {
+		initialLogAge = time.Duration(d.ReadUvarint())
+	}
 	if err := d.Finish(); err != nil {
 		return fmt.Errorf("decode ping from node %d: %w", from, err)
 	}
@@ -192,6 +203,7 @@ func (m *Monitor) ReceivePing(from NodeID, ping []byte) error {
 		peer.isConnected, peer.Space, peer.StreamCount = true, space, streamCount
 		peer.suspectsUs, peer.DeclinesLeadership, peer.clockOffset = suspectsUs, declinesLeadership, clockOffset
 		peer.link.findsUsLate, peer.IsSlow, peer.lateNode = findsUsLate || suspectsUs, isSlow, NodeID(flags>>lateNodeShift)
+		peer.initialLogAge = initialLogAge
 		peer.link.recordPing(wallTime, clockOffset)
 	})
 	return nil
@@ -228,6 +240,24 @@ func (m *Monitor) SetSpace(level SpaceLevel) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.space = level
+}
+
+// SetInitialLogAge sets this node's Config.InitialLogAge, which the next pings carry.
+func (m *Monitor) SetInitialLogAge(age time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.initialLogAge = age
+}
+
+// hasMajorityWithLogAge reports whether a majority of nodes has age, which is this node's initial log age.
+func (m *Monitor) hasMajorityWithLogAge(nodes []NodeID, age time.Duration) bool {
+	count := 0
+	for _, node := range nodes {
+		if node == m.self || m.GetPeer(node).initialLogAge == age {
+			count++
+		}
+	}
+	return count >= computeMajority(len(nodes))
 }
 
 // AddStreams changes the number of this node's append streams, which the next pings carry.
