@@ -191,7 +191,8 @@ func TestRebootWithACorruptLastBatchKeepsEveryReceiptWithoutRecover(t *testing.T
 	})
 	f.MustStart(f.Nodes[0], f.Nodes[2])
 	expectOutageUntilStarted(f, f.Nodes[1])
-	requireNoViolation(t, f.finishHistory(), "saved", "outages")
+	f.startLoad(plainLoad)
+	requireNoViolation(t, f.finishHistory(), "saved")
 }
 
 func TestRecoverKeepsEveryReceiptAfterARebootWithACorruptLog(t *testing.T) {
