@@ -49,5 +49,7 @@ asked for `--lost-node` for a node with unapplied entries of another generation.
 - The membership and the write-ahead log have an optional field, so a recovery sets it only at feature level 2. Below that, a node that was named as lost must be emptied before it starts, as for epochs.
 - An old image of a founder more often has unapplied entries, so a recovery that must accept a loss more often needs that `--lost-node` too.
 - A joiner's records may be ones whose loss the operator accepted. The leader ignores those of a generation before that of `originCommit`. A restored backup has no generation, so for one
-  the leader applies its entries early. That and feature level 1 are a known issue, with expected failures in `inherited_limit_test.go`.
+  the leader replays the deferred entries on a copy of its state, and applies them only if they yield the joiner's root.
+- At feature level 1 a peer may be a released node, which joins only through a snapshot after the inherited entries. The founder must then apply them alone, or drop them and risk a receipt.
+  That remains a known issue, with an expected failure in `inherited_limit_test.go`.
 - A founder's records from a backup, or from a majority whose other disks are lost, are already applied. If a later recovery accepts their loss, the node quarantines them.

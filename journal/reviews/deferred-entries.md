@@ -8,7 +8,7 @@ Read: `isDeferred`, `findOriginCommit`, `hasJoinerAhead`, `getLogVersion`, `rejo
 | Case | Test | State |
 |---|---|---|
 | A node returns with more records than the founder, from a generation that an earlier recovery abandoned | `TestJoinerWithAbandonedRecordsEndsNoDeferral` | Fixed. The test reported a fork before. |
-| Those records come from a restored backup | `TestJoinerWithAnAbandonedBackupEndsNoDeferral` | Known issue |
+| Those records come from a restored backup | `TestJoinerWithAnAbandonedBackupEndsNoDeferral` | Fixed later, by the replay below |
 | Feature level 1 | `TestFounderAtFeatureLevel1KeepsNoRecordWithoutAReceipt` | Known issue |
 
 `hasJoinerAhead` compared only positions. A leader that has applied `originCommit` has every retained record of earlier generations, so it now ignores their joiners.

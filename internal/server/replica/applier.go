@@ -58,6 +58,8 @@ type Batch struct {
 	proposal *Proposal
 	// conditions is set by [Applier.ResolveConditions].
 	conditions *batchConditions
+	// replay, if not nil, is run by [Applier.ResolveConditions].
+	replay *deferredReplay
 }
 
 // ListFailures answers the requests in a batch that this replica will not apply.
@@ -80,6 +82,7 @@ type Progress struct {
 	// idleCheckpointDueAt is the timestamp from which the leader requests a checkpoint, or 0.
 	idleCheckpointDueAt int64
 	epochNumber         uint64
+	replay              *deferredReplay
 }
 
 // Result answers a Submission or a checkpoint request.
@@ -198,7 +201,7 @@ func (a *Applier) Apply(batch Batch) Applied {
 		Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: cmp.Or(applied.Root, a.point.Root),
 		id: batch.id, membership: batch.membership, minTimestamp: minTimestamp,
 	}
-	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime(), epochNumber: v.GetEpochNumber()}
+	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime(), epochNumber: v.GetEpochNumber(), replay: batch.replay}
 	if v.GetPosition() != 0 && !v.GetShardName().IsRegistry() {
 		applied.Progress.idleCheckpointDueAt = a.idleIntervalStart + IdleCheckpointInterval.Microseconds()
 	}

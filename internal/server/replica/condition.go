@@ -150,7 +150,7 @@ func FindConfirmedEvents(history History, shardID entry.Hash, keyHashes []entry.
 // HasTombstone reports whether the LastEventFinder for b must use FindConfirmedEvents.
 func (b *Batch) HasTombstone() bool {
 	if b.proposal == nil {
-		return false
+		return b.replay != nil && slices.ContainsFunc(b.replay.batches, func(deferred Batch) bool { return deferred.HasTombstone() })
 	}
 	b.proposal.Prepare()
 	return slices.ContainsFunc(b.proposal.prepared, func(prepared *verifier.Prepared) bool { return prepared.Entry.Tombstone != nil })
@@ -180,6 +180,9 @@ type batchConditions struct {
 // calls find, only if batch has conditions, for a range of applied positions that is normally short.
 // It changes nothing but batch.
 func (a *Applier) ResolveConditions(batch *Batch, find LastEventFinder) error {
+	if batch.replay != nil {
+		return a.replayDeferred(batch.replay, find)
+	}
 	if batch.proposal == nil {
 		return nil
 	}

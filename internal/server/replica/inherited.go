@@ -63,10 +63,11 @@ func (s *localState) isApplierLagging() bool {
 
 // hasJoinerAhead reports whether a joiner has applied records after the leader's, and so refuses its snapshot.
 // Such records from a generation before that of originCommit were abandoned, and prove no commit.
+// A restored backup has no generation, so its root must match.
 func (c *reportCollector) hasJoinerAhead(originCommit logVersion) bool {
 	return c.isLeader() && slices.ContainsFunc(c.listReports(), func(p *report) bool {
 		isAbandoned := p.applied.generation != 0 && p.applied.generation < originCommit.generation
-		return !p.hasLog && p.position > c.applied.Position && !isAbandoned
+		return !p.hasLog && p.position > c.applied.Position && !isAbandoned && (p.applied.generation != 0 || c.matchesDeferredEntries(p))
 	})
 }
 

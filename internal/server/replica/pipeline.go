@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 const (
@@ -48,6 +50,8 @@ type applyPipeline struct {
 	// expiringIndex is released from memory at expiresAt.
 	expiringIndex uint64
 	expiresAt     time.Duration
+	// replayedRoots holds the result of each deferredReplay.
+	replayedRoots map[replayTarget]entry.Hash
 }
 
 // resetLog replaces the log by one whose base is applied and stored.
@@ -172,6 +176,12 @@ func (r *Replica) ReportApplied(progress Progress) {
 	r.pipeline.checkpointDueAt, r.pipeline.idleCheckpointDueAt = progress.checkpointDueAt, progress.idleCheckpointDueAt
 	r.pipeline.epochNumber = progress.epochNumber
 	r.pipeline.outstandingCount--
+	if replay := progress.replay; replay != nil {
+		if r.pipeline.replayedRoots == nil {
+			r.pipeline.replayedRoots = map[replayTarget]entry.Hash{}
+		}
+		r.pipeline.replayedRoots[replay.target] = replay.root
+	}
 }
 
 // ReportStored reports that the state and records at point, a result of [Applier.GetPoint], are

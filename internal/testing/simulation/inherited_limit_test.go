@@ -105,6 +105,33 @@ func TestJoinerWithAnAbandonedBackupEndsNoDeferral(t *testing.T) {
 		}
 		requireDeferral()
 		s.a.start()
-		testutil.ExpectFailure(t, "B applied its entry alone", catchViolation(requireDeferral))
+		requireDeferral()
+	})
+}
+
+func TestJoinerWithABackupOfTheDeferredEntriesEndsTheDeferral(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		// A stores an entry, and does not learn of its commit.
+		s.network.holdLink(s.a, s.b)
+		s.network.holdLink(s.c, s.b)
+		s.submitNext(s.b)
+		s.runFor(30 * time.Millisecond)
+		s.a.kill()
+		s.network.restoreAllLinks()
+		s.runFor(time.Second)
+		s.b.replaceDisk(s.createBackup(s.b))
+		s.c.wipeDisk()
+		s.a.start()
+		s.c.start()
+		s.runFor(time.Second)
+		size, request := s.checker.getSize(), acceptLossOfNodes(s.b)
+		request.AcceptLossAfter = &size
+		s.require(s.requireRecoverSuccess(s.a, request) == s.a, "A must be the founder")
+		s.c.stallDisk(time.Minute)
+		s.runFor(time.Second)
+		s.require(s.a.process.applier.GetPoint().Position < size, "A must defer the entry")
+		s.b.start()
+		s.runFor(5 * time.Second)
+		s.require(len(s.a.getStatus().Voters) > 1, "B must have joined")
 	})
 }
