@@ -69,3 +69,8 @@ An earlier series gave only one result, because its script started the next run'
 One further run restarted 17 of the busiest shard's views with empty disks (`--history-factor 1 --restart-views --duration 40s`), two or three on each machine of 4 cores.
 Half had loaded their rows after 21 s and all after 27. Half served after 37 s and all after 44; the load ended 30 s after the restart. Meanwhile ack p99 was 286 ms,
 and serving views fell up to 8.3 s behind. Replicas sent 12% of the bytes. Reads of cold keys had a p99 of 46 ms.
+
+## Third question
+
+Do packets or bytes raise the round trip between replicas, and whose: the writers', replication's or the stripes'? Loopback cannot show this.
+On the same 17 machines, each run removes one of them: few connections, small payloads, or two views for each shard.
