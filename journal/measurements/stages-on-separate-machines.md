@@ -73,4 +73,18 @@ and serving views fell up to 8.3 s behind. Replicas sent 12% of the bytes. Reads
 ## Third question
 
 Do packets or bytes raise the round trip between replicas, and whose: the writers', replication's or the stripes'? Loopback cannot show this.
-On the same 17 machines, each run removes one of them: few connections, small payloads, or two views for each shard.
+On the same 17 machines, each run removes one of them: few connections, small payloads, or no views.
+
+## Third result
+
+Commit c6b8505, one run each, none with an error or a violation. Times are in ms.
+
+| Run | Ack p50, p99 | Visible p50, p99 | `writer`, `replicate` | Cores that the nodes lost |
+|---|---|---|---|---|
+| Default | 40, 135 | 55, 158 | 13, 25 | 1.7, 1.3, 0.1 |
+| 75 connections | 25, 122 | 40, 156 | 13, 9 | 1.2, 0.7, 0.0 |
+| Payloads of 32 bytes | 23, 59 | 30, 230 | 8, 13 | 1.1, 0.5, 0.0 |
+| No views | 24, 101 | | 11, 13 | 0.4, 0.1, 1.1 |
+
+Removing any one of the three halves `replicate`, as a shared queue near saturation would. In the default run, the first node received 33,000 packets and 37 MB a second,
+and sent 29,000 packets and 48 MB.
