@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -19,24 +20,28 @@ func (s *simulation) measureViewEgress(duration time.Duration) (positions []uint
 
 func TestReturningReplicaDelaysNoView(t *testing.T) {
 	const window = 500 * time.Millisecond
-	runSimulation(t, 19, func(s *simulation) {
-		_, normalBytes := s.measureViewEgress(window)
-		s.replicas[0].stop()
-		s.publishPages(12 * time.Second)
-		returned := s.startProcess(s.replicas[0].Machine, 0, true)
-		defer returned.stop()
-		var positions []uint64
-		var maxEgressRatio float64
-		for range 10 {
-			published, byteCount := s.measureViewEgress(window)
-			positions, maxEgressRatio = append(positions, published...), max(maxEgressRatio, float64(byteCount)/float64(normalBytes))
-		}
-		if t.Logf("peak egress of the views: %.2f times normal", maxEgressRatio); maxEgressRatio > 1.25 {
-			t.Error("expected a peak egress of at most 1.25 times normal")
-		}
-		// The returned replica's stripes must now replace those of another.
-		s.replicas[1].stop()
-		s.requireUnnoticedFault()
-		s.requireMaxDelay(stripedDelay, positions)
-	})
+	for _, count := range []int{19, viewCount} {
+		t.Run(fmt.Sprint(count, " views"), func(t *testing.T) {
+			runSimulation(t, count, func(s *simulation) {
+				_, normalBytes := s.measureViewEgress(window)
+				s.replicas[0].stop()
+				s.publishPages(12 * time.Second)
+				returned := s.startProcess(s.replicas[0].Machine, 0, true)
+				defer returned.stop()
+				var positions []uint64
+				var maxEgressRatio float64
+				for range 10 {
+					published, byteCount := s.measureViewEgress(window)
+					positions, maxEgressRatio = append(positions, published...), max(maxEgressRatio, float64(byteCount)/float64(normalBytes))
+				}
+				if t.Logf("peak egress of the views: %.2f times normal", maxEgressRatio); maxEgressRatio > 1.25 {
+					t.Error("expected a peak egress of at most 1.25 times normal")
+				}
+				// The returned replica's stripes must now replace those of another.
+				s.replicas[1].stop()
+				s.requireUnnoticedFault()
+				s.requireMaxDelay(stripedDelay, positions)
+			})
+		})
+	}
 }

@@ -23,6 +23,9 @@ Simulation of a 12 s outage and a catch-up at five times the rate, one run each:
 
 The simulation charges no CPU for a fragment. It reproduces the traffic, but not the 2.9 s, so that this traffic caused them is an inference.
 
+False reports from most machines stop the stripes, and the other views repair. That is a documented limit: a signed head in each report would prove
+only that the position exists, and those machines hold most relays, so they could force the same repairs by withholding fragments.
+
 ## Replacing slow relays
 
 A stalled edge penalized both ends. Two slow relays thus penalized up to 16 children, of which many relayed other stripes, and several trees took the same substitutes at once.
