@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 func newSharedOptions(t *testing.T) Options {
@@ -114,7 +115,9 @@ func TestViewThatIsKilledDuringARebuildHidesTheRowAndRepeatsIt(t *testing.T) {
 				if row, err := v.Get(t.Context(), testShard, []byte("k"), 0); entry.GetCode(err) != entry.CodeNotReady {
 					t.Fatalf("Get returned the state %q and the error %v, expected not_ready", row.State, err)
 				}
-				v.killProcess(t)
+				if v.killProcess(t); hasSharedMarker(options) {
+					t.Error("shared memory has content whose tombstone the killed view had applied")
+				}
 			}
 			f.requireStart(f.Source, options, f.Log.GetPosition()).requireIndex(t, map[string]string{"k": "a;b;c;"})
 			if hasSharedMarker(options) {
@@ -242,6 +245,23 @@ func TestViewDeletesItsRowsInAnEarlierSharedMemoryDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestViewDeletesTheRowsOfADroppedShardInAnEarlierSharedMemoryDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, earlier, options := newFixture(t), newSharedOptions(t), newSharedOptions(t)
+		options.CacheDirectory = earlier.CacheDirectory
+		if f.killAfterSave(t, earlier); !hasSharedMarker(earlier) {
+			t.Fatal("shared memory lacks the marker before the shard is dropped")
+		}
+		if f.openView(otherShardSource{f.Source}, options); len(listSharedFiles(earlier, "*")) != 0 {
+			t.Errorf("the earlier SharedMemoryDirectory has the files %v", listSharedFiles(earlier, "*"))
+		}
+	})
+}
+
+type otherShardSource struct{ viewsource.Source }
+
+func (otherShardSource) GetShardID() entry.Hash { return entry.Hash{1} }
 
 func TestCloseDuringARebuildLeavesNoErasedContent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

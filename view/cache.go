@@ -16,7 +16,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
-const cacheLockName = "lock"
+const (
+	cacheLockName      = "lock"
+	rowReferenceSuffix = ".rows"
+)
 
 // chunkCache keeps the chunks of one shard's restored snapshot, each in a file
 // named by its hash. A nil *chunkCache keeps nothing.
@@ -57,8 +60,8 @@ func (v *View) openCaches() error {
 		retained[shard.id.String()], retained[shard.getSavedStateName()], retained[shard.getRowReferenceName()] = true, true, true
 		err = errors.Join(err, shard.openCache())
 	}
-	// No tombstone would reach the chunks of a shard that the view no longer follows.
-	if err = errors.Join(err, removeOtherFiles(root, retained)); err != nil {
+	// No tombstone would reach the rows and chunks of a shard that the view no longer follows.
+	if err = errors.Join(err, removeOtherShards(root, retained)); err != nil {
 		lock.Close()
 		return fmt.Errorf("prepare cache directory: %w", err)
 	}
@@ -79,6 +82,24 @@ func (s *shardView) openCache() error {
 	}
 	s.cache = &chunkCache{directory: filepath.Join(s.view.getChunkDirectory(), s.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
 	return fileutil.CreateDirectory(s.cache.directory)
+}
+
+// removeOtherShards is removeOtherFiles, after it has deleted the rows in shared memory to which those files refer.
+func removeOtherShards(directory string, retainedNames map[string]bool) error {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return err
+	}
+	files, err := os.ReadDir(directory)
+	for _, file := range files {
+		if !retainedNames[file.Name()] && filepath.Ext(file.Name()) == rowReferenceSuffix {
+			err = errors.Join(err, rowfile.Location{ReferencePath: filepath.Join(directory, file.Name())}.Remove())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return removeOtherFiles(directory, retainedNames)
 }
 
 func removeOtherFiles(directory string, retainedNames map[string]bool) error {

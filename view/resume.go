@@ -57,7 +57,7 @@ type stateRefusal struct{ error }
 
 func (s *shardView) getSavedStateName() string { return s.id.String() + ".state" }
 
-func (s *shardView) getRowReferenceName() string { return s.id.String() + ".rows" }
+func (s *shardView) getRowReferenceName() string { return s.id.String() + rowReferenceSuffix }
 
 func (s *shardView) openSavedState() error {
 	definition := &s.view.definition

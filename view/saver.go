@@ -200,8 +200,7 @@ func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	a.headerWrite.Wait()
 	if a.shard.table.changes = nil; ctx.Err() == nil && !isOutage(cause) {
 		a.shard.deleteKeptRows()
-	} else if needsSave || len(a.shard.table.rebuilds.rows) != 0 {
-		// A pending row has erased content.
+	} else if needsSave {
 		a.shard.deleteSharedRows()
 	}
 }

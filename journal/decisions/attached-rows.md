@@ -37,6 +37,18 @@ A redo log from the staging area was rejected, because records that move into ho
 A row that awaits its rebuild after an erasure has a flag in its record, so a kill during a long erasure still attaches.
 Rows whose stubs cite a tombstone that the view has not reached are refused: the check of that claim is in private memory.
 
+## Erased content in a pending row
+
+Such a row's state still includes the erased event, because the index and `GetRetention` need it. A kill left that content in shared memory.
+
+| Option | Verdict |
+|---|---|
+| Delete the file at each single event's tombstone | Every later restart is cold |
+| A stub in the file, and a private copy | Reads, captures, preimages and the saver each need a second lookup and its lock |
+| Encrypt the record under a key of the process | Chosen: only the record's codec knows of it, and rows keep their size |
+
+The next process cannot read such a record, and treats it like a snapshot's stub. So `Close` during a rebuild no longer forces a cold start.
+
 ## Integrity
 
 Each commit authenticates the sum of a keyed hash of every record. That one check covers damage, a foreign or forged file, a faulty undo,

@@ -26,7 +26,8 @@ func (s *Store) SetFile(file *rowfile.File) {
 func (s *Store) GetFile() *rowfile.File { return s.memory.file }
 
 // AttachRows authenticates the records of the file's last commit, and makes them the Store's rows without
-// copying them. It then calls visit with all rows, in groups, which are valid during the call. After an error, call Clear.
+// copying them. It then calls visit with all rows, in groups, which are valid during the call.
+// A row with NeedsRebuild is visited as a stub, which is staged for the next Commit. After an error, call Clear.
 func (s *Store) AttachRows(ctx context.Context, visit func([]snapshot.Row)) error {
 	extents, err := s.memory.file.RecoverExtents()
 	if err != nil {
@@ -53,17 +54,28 @@ func (s *Store) AttachRows(ctx context.Context, visit func([]snapshot.Row)) erro
 			return s.linkLoadedRecords(fingerprints[:len(locations)], locations)
 		})
 	})
+	var stubs []snapshot.Row
 	group.Go(func() error {
 		var rows [MaxPrefetchCount]snapshot.Row
 		return s.visitLocations(ctx, func(locations []location) error {
 			for index, l := range locations {
-				s.getRecord(l).decodeRow(&rows[index])
+				r := s.getRecord(l)
+				if r.decodeRow(&rows[index]); r.isEncrypted() {
+					convertToStub(&rows[index])
+					stubs = append(stubs, rows[index])
+				}
 			}
 			visit(rows[:len(locations)])
 			return nil
 		})
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range stubs {
+		s.StageRow(&stubs[index], 0)
+	}
+	return nil
 }
 
 // attachedBlock is the range of a slab's slots that are accessible in one extent.

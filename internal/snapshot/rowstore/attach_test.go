@@ -103,6 +103,21 @@ func (s *fileStore) requireRows(t testing.TB, expected rowMap) {
 	}
 }
 
+// stubPendingRows returns what another process can read of rows.
+func stubPendingRows(rows rowMap) rowMap {
+	rows = maps.Clone(rows)
+	for keyHash, row := range rows {
+		if row.NeedsRebuild {
+			stub := snapshot.Row{
+				KeyHash: keyHash, FirstPosition: row.FirstPosition, LastPosition: row.LastPosition, Expiry: row.Expiry,
+				HistoryHash: row.HistoryHash, NeedsRebuild: true, ErasedBy: row.LastPosition,
+			}
+			rows[keyHash] = stub.Clone()
+		}
+	}
+	return rows
+}
+
 // fileImage is the content of the two mapped files.
 type fileImage map[string][]byte
 
@@ -153,14 +168,15 @@ func TestKillAtEveryStepLeavesTheLastCommitOrTheNext(t *testing.T) {
 			return
 		}
 		store, visited, err := attachStore(location)
-		if err != nil || killed.batchNumber-store.batchNumber > 1 || !reflect.DeepEqual(visited, models[store.batchNumber]) {
+		if err != nil || killed.batchNumber-store.batchNumber > 1 || !reflect.DeepEqual(visited, stubPendingRows(models[store.batchNumber])) {
 			t.Fatalf("a kill at step %d of batch %d left other rows, or the error %v", killStep, killed.batchNumber, err)
 		}
 		generator.applyBatch(store.batchNumber+1, rowMap{}, store)
 		store.Clear()
 		store, _, err = attachStore(location)
 		testutil.RequireNoError(t, err)
-		store.requireRows(t, models[store.batchNumber])
+		store.Commit(store.batchNumber)
+		store.requireRows(t, stubPendingRows(models[store.batchNumber]))
 		store.Clear()
 	}
 }
@@ -204,7 +220,8 @@ func TestRowsSurviveSIGKILL(t *testing.T) {
 		for ; modelNumber < store.batchNumber; modelNumber++ {
 			generator.applyBatch(modelNumber+1, model, nil)
 		}
-		store.requireRows(t, model)
+		store.Commit(store.batchNumber)
+		store.requireRows(t, stubPendingRows(model))
 		store.Clear()
 	}
 }

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
@@ -71,8 +72,12 @@ func (r record) setMemberIndex(index int) {
 	littleEndian.PutUint16(r[memberIndexOffset:], uint16(index))
 }
 
-// decodeRow fills row. Its key and state alias the record.
+// decodeRow fills row. Its key and state alias the record, unless that is encrypted.
 func (r record) decodeRow(row *snapshot.Row) {
+	if r.isEncrypted() {
+		r = slices.Clone(r.trimPadding())
+		r.applyKeyStream()
+	}
 	*row = snapshot.Row{
 		KeyHash:       r.getKeyHash(),
 		HistoryHash:   entry.Hash(r[historyHashOffset:]),
@@ -95,6 +100,17 @@ func (r record) decodeRow(row *snapshot.Row) {
 
 // encodeRow overwrites the whole record.
 func (r record) encodeRow(row *snapshot.Row, page uint32, memberIndex int) {
+	if !row.NeedsRebuild || row.IsStub() {
+		r.encodePlaintext(row, page, memberIndex)
+		return
+	}
+	private := make(record, len(r))
+	private.encodePlaintext(row, page, memberIndex)
+	private.applyKeyStream()
+	copy(r, private)
+}
+
+func (r record) encodePlaintext(row *snapshot.Row, page uint32, memberIndex int) {
 	copy(r[keyHashOffset:], row.KeyHash[:])
 	copy(r[historyHashOffset:], row.HistoryHash[:])
 	copy(r[saltOffset:], row.Salt[:])
