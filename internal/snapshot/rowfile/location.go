@@ -151,7 +151,11 @@ func RemoveOrphans(root string) (err error) {
 	for _, child := range children {
 		if directory := filepath.Join(getUserDirectory(root), child.Name()); isOrphan(directory) {
 			if lock, lockErr := fileutil.Lock(filepath.Join(directory, lockName)); lockErr == nil {
-				err = errors.Join(err, removeDirectory(directory), lock.Close())
+				// After ENOTEMPTY, a concurrent call has created the lock file again, and that call deletes the directory.
+				if removeErr := removeDirectory(directory); !errors.Is(removeErr, syscall.ENOTEMPTY) {
+					err = errors.Join(err, removeErr)
+				}
+				err = errors.Join(err, lock.Close())
 			}
 		}
 	}
