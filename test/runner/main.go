@@ -76,7 +76,8 @@ func runTests(o options) error {
 	if err != nil {
 		return err
 	}
-	q := queue{coreCount: o.coreCount, costs: costs, executeJob: executeJob, onResult: newProgressPrinter(os.Stdout)}
+	gauge := pressureGauge{path: pressurePath}
+	q := queue{coreCount: o.coreCount, costs: costs, executeJob: executeJob, onResult: newProgressPrinter(os.Stdout), isSaturated: gauge.isSaturated}
 	results := q.runJobs(ctx, jobs)
 	err = errors.Join(ctx.Err(), printReport(os.Stdout, results, time.Since(startTime)))
 	if o.updatesCosts && ctx.Err() == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 )
 
 // queue starts jobs in the order of their estimated durations, the longest first, while the sum of the
@@ -13,6 +14,16 @@ type queue struct {
 	costs      costTable
 	executeJob func(context.Context, job) result
 	onResult   func(result)
+	// isSaturated, if set, halves coreCount while it returns true. So estimates that are too low do not
+	// starve the running jobs, and the load of other programs does not stop the queue.
+	isSaturated func() bool
+}
+
+func (q queue) getCoreLimit() float64 {
+	if q.isSaturated != nil && q.isSaturated() {
+		return q.coreCount / 2
+	}
+	return q.coreCount
 }
 
 // runJobs runs jobs and the successors of each job that succeeds. Once ctx ends, it starts no further job.
@@ -21,11 +32,12 @@ func (q queue) runJobs(ctx context.Context, jobs []job) []result {
 	var usedCores float64
 	finished := make(chan result)
 	pending := q.sortJobs(jobs)
-	for runningCount := 0; ; runningCount-- {
+	for runningCount := 0; ; {
+		coreLimit := q.getCoreLimit()
 		for ; len(pending) > 0 && ctx.Err() == nil; pending = pending[1:] {
 			next := pending[0]
 			cores := q.costs.estimateCores(next)
-			if runningCount > 0 && usedCores+cores > q.coreCount {
+			if runningCount > 0 && usedCores+cores > coreLimit {
 				break
 			}
 			next.hasLowPriority = q.costs.hasLowPriority(next)
@@ -36,7 +48,13 @@ func (q queue) runJobs(ctx context.Context, jobs []job) []result {
 		if runningCount == 0 {
 			return results
 		}
-		latest := <-finished
+		var latest result
+		select {
+		case latest = <-finished:
+		case <-time.After(pressureSampleInterval):
+			continue
+		}
+		runningCount--
 		usedCores -= q.costs.estimateCores(latest.job)
 		results = append(results, latest)
 		q.onResult(latest)
