@@ -69,7 +69,7 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, que
 
 // isSameRevokedKey ignores the fields that a replica without history leaves false.
 func isSameRevokedKey(a, b *api.RevokedKey) bool {
-	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() &&
+	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() && slices.EqualFunc(a.GetFormerKeys(), b.GetFormerKeys(), slices.Equal) &&
 		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool { return proto.Equal(a, b) })
 }
 

@@ -103,9 +103,9 @@ func (c *Client) planCopyRevocations(ctx context.Context, shard entry.ShardName,
 	return entries, err
 }
 
-// omitLinkedCopies removes the entries for the copies that the root keys' revocation of key ends. They would be
+// omitLinkedCopies removes the entries for the copies that revocation ends. They would be
 // refused if a node forwarded that revocation first.
-func (c *Client) omitLinkedCopies(ctx context.Context, shard entry.ShardName, key entry.PublicKey, entries []entry.Entry) ([]entry.Entry, error) {
+func (c *Client) omitLinkedCopies(ctx context.Context, shard entry.ShardName, revocation *entry.RevokeKey, entries []entry.Entry) ([]entry.Entry, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
@@ -114,7 +114,7 @@ func (c *Client) omitLinkedCopies(ctx context.Context, shard entry.ShardName, ke
 		return nil, err
 	}
 	isTarget := map[uint64]bool{}
-	for _, grant := range state.GetRevocations().ListRevocationTargets(key, entry.PublicKey{}, state.GetTimestamp()) {
+	for _, grant := range state.GetRevocations().ListRevocationTargets(revocation, state.GetTimestamp()) {
 		isTarget[grant.Position] = true
 	}
 	return slices.DeleteFunc(entries, func(planned entry.Entry) bool { return isTarget[planned.Revoke.Grant] }), nil

@@ -160,8 +160,14 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 		return struct{}{}
 	})
 	proposal.IsUnsettled = slices.ContainsFunc(results, func(result Result) bool { return result.Outcome == Unknown })
-	if index := slices.IndexFunc(proposal.Entries, func(proposed ProposedEntry) bool { return proposed.Entry.RevokeKey != nil }); index >= 0 && !hasFailure(results) {
-		c.forwardRevocation(ctx, &proposal.Entries[index].Entry)
+	revocations := map[entry.Hash]*entry.Entry{}
+	for _, proposed := range proposal.Entries {
+		if proposed.Entry.RevokeKey != nil && !hasFailure(results) {
+			revocations[proposed.Entry.ComputeDigest(entry.Hash{})] = &proposed.Entry
+		}
+	}
+	for _, signed := range revocations {
+		c.forwardRevocation(ctx, signed)
 	}
 	return results
 }

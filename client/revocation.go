@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
@@ -36,7 +37,7 @@ func (c *Client) Revoke(ctx context.Context, pattern entry.ShardName, key entry.
 		// The key may hold grants only in a shard that did not answer, so another one keeps the revocation for it.
 		if substitute := revocation.substitute.Load(); substitute != nil && !revocation.isSaved.Load() &&
 			slices.ContainsFunc(results, func(result Result) bool { return isUnreachable(result.Err) }) {
-			results = append(results, setShard(*substitute, revocation.submitTo(ctx, *substitute))...)
+			results = append(results, setShard(*substitute, revocation.submitTo(ctx, *substitute, nil))...)
 		}
 		for index := range results {
 			if revocation.isSaved.Load() && revocation.fields.Country != "" && isUnreachable(results[index].Err) {
@@ -45,6 +46,10 @@ func (c *Client) Revoke(ctx context.Context, pattern entry.ShardName, key entry.
 		}
 		if err != nil || hasFailure(results) {
 			return results, err
+		}
+		// A copy's own revoke entry would be refused if a node forwarded one of these first.
+		for _, signed := range revocation.savedWithFormerKeys.Range {
+			c.forwardRevocation(ctx, signed.(*entry.Entry))
 		}
 		copies, err := planCopies()
 		for _, shard := range slices.Sorted(maps.Keys(copies)) {
@@ -62,8 +67,12 @@ func isUnreachable(err error) bool {
 // keyRevocation is the state of one Revoke, which its shards share.
 type keyRevocation struct {
 	client *Client
-	// fields lacks the signer.
+	// fields lacks the signer and the former keys.
 	fields entry.RevokeKey
+	// sourceShards can have the originals of flattened copies that the revocation's scope includes.
+	sourceShards []entry.ShardName
+	// savedWithFormerKeys maps the digest of each saved entry with former keys to that *entry.Entry.
+	savedWithFormerKeys sync.Map
 	// isSupported reports that the country's feature level has the revoke_key entry.
 	isSupported bool
 	isSaved     atomic.Bool
@@ -89,7 +98,28 @@ func (c *Client) newKeyRevocation(ctx context.Context, pattern entry.ShardName, 
 		state, err = c.GetRegistry(ctx, scope.GetCountry())
 	}
 	revocation.isSupported = err == nil && state.GetFeatureLevel() >= entry.KindRevokeKey.GetFeatureLevel()
+	if revocation.isSupported && revocation.fields.Country != "" {
+		revocation.sourceShards = keyhistory.ListSourceShards(state)
+	}
 	return revocation, err
+}
+
+// listFormerKeys returns the former keys for the entry of shard. Each shard gets only those that it has reported, so
+// that none waits for another. The nodes pass on every distinct entry.
+func (r *keyRevocation) listFormerKeys(shard entry.ShardName, described *api.RevokedKey) (formerKeys []entry.PublicKey) {
+	for _, key := range described.GetFormerKeys() {
+		if len(key) == len(entry.PublicKey{}) && slices.Contains(r.sourceShards, shard) {
+			formerKeys = append(formerKeys, entry.PublicKey(key))
+		}
+	}
+	return formerKeys
+}
+
+// buildEntry returns the unsigned entry for the root keys.
+func (r *keyRevocation) buildEntry(formerKeys []entry.PublicKey) entry.Entry {
+	fields := r.fields
+	fields.FormerKeys = formerKeys
+	return entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &fields}
 }
 
 // getIssuerKey returns the Client's key, or zero if that is a root key which may sign alone.
@@ -113,10 +143,12 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 }
 
 // findEarlier returns a saved revocation that makes r redundant in a shard where it would end no grant, or nil.
-func (r *keyRevocation) findEarlier(described *api.RevokedKey) []byte {
+func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.RevokedKey) []byte {
 	for _, earlier := range slices.Backward(described.GetRevocations()) {
 		decoded, err := entry.Decode(earlier.GetEntry())
-		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && (decoded.RevokeKey.Country != "" || r.fields.Country == "") {
+		isUnlisted := func(key entry.PublicKey) bool { return !slices.Contains(decoded.RevokeKey.FormerKeys, key) }
+		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && (decoded.RevokeKey.Country != "" || r.fields.Country == "") &&
+			!slices.ContainsFunc(r.listFormerKeys(shard, described), isUnlisted) {
 			return earlier.GetEntry()
 		}
 	}
@@ -126,16 +158,19 @@ func (r *keyRevocation) findEarlier(described *api.RevokedKey) []byte {
 // isNeededIn reports whether r would end a grant of shard, or bar a key whose grants there have all ended.
 func (r *keyRevocation) isNeededIn(shard entry.ShardName, described *api.RevokedKey, liveGrantCount int) bool {
 	return described.GetTargetCount() > 0 ||
-		described.GetCanSign() && described.GetHasHeldGrant() && liveGrantCount == 0 && !shard.IsRegistry() && r.findEarlier(described) == nil
+		described.GetCanSign() && described.GetHasHeldGrant() && liveGrantCount == 0 && !shard.IsRegistry() && r.findEarlier(shard, described) == nil
 }
 
-func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName) []Result {
-	signed := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: new(r.fields)}
+func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName, formerKeys []entry.PublicKey) []Result {
+	signed := r.buildEntry(formerKeys)
 	signed.RevokeKey.Signer = r.client.getIssuerKey(ctx, shard)
 	signed.Sign(entry.Hash{}, r.client.signer)
 	results := r.client.SubmitNew(ctx, shard, signed.Encode())
 	if !hasFailure(results) {
 		r.isSaved.Store(true)
+		if len(formerKeys) > 0 {
+			r.savedWithFormerKeys.Store(signed.ComputeDigest(entry.Hash{}), &signed)
+		}
 	}
 	return results
 }
@@ -150,10 +185,10 @@ func (r *keyRevocation) appendTo(ctx context.Context, shard entry.ShardName) (re
 	if described.GetCanSign() && r.fields.Country != "" && (!shard.IsRegistry() || r.substitute.Load() == nil) {
 		r.substitute.Store(&shard)
 	}
-	switch earlier := r.findEarlier(described); {
+	switch earlier := r.findEarlier(shard, described); {
 	case err != nil:
 	case r.isNeededIn(shard, described, len(remaining)):
-		if results = r.submitTo(ctx, shard); isUnreachable(results[0].Err) {
+		if results = r.submitTo(ctx, shard, r.listFormerKeys(shard, described)); isUnreachable(results[0].Err) {
 			return results
 		}
 	case earlier != nil:
@@ -194,7 +229,7 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 		return nil, err
 	}
 	shards = includeRegistry(pattern, shards)
-	content, entries := []entry.Entry{{Kind: entry.KindRevokeKey, RevokeKey: &revocation.fields}}, make([][]entry.Entry, len(shards))
+	formerKeys, entries := make([][]entry.PublicKey, len(shards)), make([][]entry.Entry, len(shards))
 	failures := MapShards(shards, func(shard entry.ShardName) (err error) {
 		index := slices.Index(shards, shard)
 		if entries[index], err = c.PlanRevocation(ctx, shard, key); err != nil || !revocation.isSupported {
@@ -202,13 +237,14 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 		}
 		described, err := c.describeRevokedKey(ctx, shard, entry.PublicKey{}, key)
 		if revocation.isNeededIn(shard, described, len(entries[index])) {
-			entries[index] = content
+			formerKeys[index] = revocation.listFormerKeys(shard, described)
+			entries[index] = []entry.Entry{revocation.buildEntry(formerKeys[index])}
 		}
 		return err
 	})
 	isForwarded := revocation.isSupported && revocation.fields.Country != ""
 	if index := slices.Index(failures, nil); isForwarded && index >= 0 && slices.ContainsFunc(failures, isUnreachable) {
-		entries[index] = content
+		entries[index] = []entry.Entry{revocation.buildEntry(formerKeys[index])}
 	} else if err := errors.Join(failures...); err != nil {
 		return nil, err
 	}
@@ -216,9 +252,10 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 	if err != nil && (!isForwarded || !isUnreachable(err)) {
 		return nil, err
 	}
+	combined := revocation.buildEntry(slices.Concat(formerKeys...)).RevokeKey
 	for index, shard := range shards {
 		if failures[index] == nil {
-			copies, err := c.omitLinkedCopies(ctx, shard, key, planned[shard])
+			copies, err := c.omitLinkedCopies(ctx, shard, combined, planned[shard])
 			if err != nil {
 				return nil, err
 			}

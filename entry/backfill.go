@@ -35,11 +35,12 @@ type BackfilledGrant struct {
 	IssuerKeys []PublicKey `json:"issuer_keys,omitempty"`
 }
 
+func appendPublicKey(buffer []byte, key PublicKey) []byte { return append(buffer, key[:]...) }
+
 func (b *Backfill) appendEncoding(buffer []byte) []byte {
-	appendKey := func(buffer []byte, key PublicKey) []byte { return append(buffer, key[:]...) }
 	return codec.AppendList(buffer, b.Grants, func(buffer []byte, grant BackfilledGrant) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, grant.Position), grant.ReplacedCount)
-		return codec.AppendList(codec.AppendList(buffer, grant.FormerKeys, appendKey), grant.IssuerKeys, appendKey)
+		return codec.AppendList(codec.AppendList(buffer, grant.FormerKeys, appendPublicKey), grant.IssuerKeys, appendPublicKey)
 	})
 }
 

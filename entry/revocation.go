@@ -10,6 +10,9 @@ const (
 	KindTrackKeys Kind = 15
 )
 
+// MaxRevocationFormerKeys bounds RevokeKey.FormerKeys.
+const MaxRevocationFormerKeys = 64
+
 // RevokeKey ends the grants of a key below those of Signer, and bars it from new ones there. Its entry names no
 // grant and its digest no shard, so the same bytes are valid in every shard in which Signer has authority.
 type RevokeKey struct {
@@ -22,15 +25,28 @@ type RevokeKey struct {
 	ScopeID Hash `json:"scope_id"`
 	// Nonce distinguishes a second revocation of a reinstated key.
 	Nonce [16]byte `json:"-"`
+	// FormerKeys preceded PublicKey in the grants of some shard. The revocation also ends the flattened copies below
+	// Signer that have one of them as an issuer key. It neither bars these keys nor ends the grants that they hold.
+	FormerKeys []PublicKey `json:"former_keys,omitempty"`
 }
 
 func (r *RevokeKey) appendEncoding(buffer []byte) []byte {
+	if len(r.FormerKeys) > 0 {
+		buffer = codec.AppendList(appendPublicKey(buffer, PublicKey{}), r.FormerKeys, appendPublicKey)
+	}
 	buffer = codec.AppendBytes(append(append(buffer, r.PublicKey[:]...), r.Signer[:]...), r.Country)
 	return append(append(buffer, r.ScopeID[:]...), r.Nonce[:]...)
 }
 
 func readRevokeKey(reader *codec.Reader) *RevokeKey {
-	revocation := &RevokeKey{PublicKey: readPublicKey(reader), Signer: readPublicKey(reader), Country: reader.ReadString()}
+	revocation := &RevokeKey{PublicKey: readPublicKey(reader)}
+	if revocation.PublicKey == (PublicKey{}) {
+		if revocation.FormerKeys = codec.ReadList(reader, MaxRevocationFormerKeys, readPublicKey); len(revocation.FormerKeys) == 0 {
+			reader.Fail("the list of former keys is empty")
+		}
+		revocation.PublicKey = readPublicKey(reader)
+	}
+	revocation.Signer, revocation.Country = readPublicKey(reader), reader.ReadString()
 	reader.ReadInto(revocation.ScopeID[:])
 	reader.ReadInto(revocation.Nonce[:])
 	return revocation
@@ -43,7 +59,7 @@ func (r *RevokeKey) validate() error {
 	if name := ShardName(r.Country); name != "" && (!name.IsValid() || name.GetCountry() != r.Country) {
 		return newMalformedError("country %.80q is not two lowercase letters", r.Country)
 	}
-	return nil
+	return validateCount("former key", len(r.FormerKeys), 0, MaxRevocationFormerKeys)
 }
 
 // Reinstate lets its signer, and the signer's renewals and descendants, grant a revoked key again.

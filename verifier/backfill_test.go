@@ -1,6 +1,8 @@
 package verifier_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -97,6 +99,84 @@ func buildBackfillLogs(t *testing.T) (log, port *logtest.Log) {
 func TestBackfillVectorsAreFrozen(t *testing.T) {
 	log, port := buildBackfillLogs(t)
 	requireFrozenLogs(t, backfillVectorsPath, log, port)
+}
+
+func signWithFormerKeys(signer *logtest.Writer, name string, formerNames ...string) []byte {
+	signed := signer.SignRevocation(getNamedKey(name))
+	signed.RevokeKey.FormerKeys, signed.Signatures = listNamedKeys(formerNames...), nil
+	signed.Sign(entry.Hash{}, signer.Signers[0])
+	return signed.Encode()
+}
+
+func TestFormerKeyVectorsAreFrozen(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
+	copies := map[string]*logtest.Writer{}
+	var grants []entry.BackfilledGrant
+	for _, name := range []string{"early", "broker", "inherited"} {
+		copies[name] = requireGrantVerdict(t, log.Admin, name+" copy", name+" copy", 2, "")
+		grants = append(grants, entry.BackfilledGrant{Position: copies[name].Grant, IssuerKeys: listNamedKeys(name)})
+	}
+	// A signer that is no ancestor of a copy ends it neither before nor after the backfill.
+	requireVerdict(t, log.AppendData(signWithFormerKeys(broker, "first", "broker")), "")
+	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "second", "early")), "")
+	log.AppendCheckpoint()
+	requireVerdict(t, log.AppendData(keyhistory.EncodeBackfill(grants...)), "")
+	requireFillerVerdict(t, copies["early"], entry.CodeGrantRevoked)
+	requireVerdict(t, log.AppendData(signWithFormerKeys(broker, "third", "broker")), "")
+	stranger := requireGrantVerdict(t, log.Admin, "stranger", "stranger", 2, "")
+	requireVerdict(t, log.AppendData(signWithFormerKeys(stranger, "stranger", "broker")), "")
+	requireFillerVerdict(t, copies["broker"], "")
+
+	key, names := getNamedKey("successor"), slices.Repeat([]string{"broker"}, entry.MaxRevocationFormerKeys+1)
+	withEmptyList := bytes.Replace(signWithFormerKeys(log.Admin, "successor"), key[:], slices.Concat(make([]byte, len(key)+1), key[:]), 1)
+	withZeroKey := bytes.Replace(signWithFormerKeys(log.Admin, "successor", "broker"), key[:], make([]byte, len(key)), 1)
+	for _, data := range [][]byte{withEmptyList, withZeroKey, signWithFormerKeys(log.Admin, "successor", names...)} {
+		requireVerdict(t, log.AppendData(data), entry.CodeMalformedEntry)
+	}
+	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "successor", names[1:]...)), "")
+	requireFillerVerdict(t, copies["broker"], entry.CodeGrantRevoked)
+	// A listed key keeps its own grants, and is not barred.
+	requireFillerVerdict(t, broker, "")
+	requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
+
+	port := log.OpenPort("nl/rtm")
+	requireFillerVerdict(t, port.GetInheritedWriter(copies["inherited"]), "")
+	requireVerdict(t, port.AppendData(signWithFormerKeys(port.Admin, "fourth", "unknown", "inherited")), "")
+	requireFillerVerdict(t, port.GetInheritedWriter(copies["inherited"]), entry.CodeGrantRevoked)
+	port.AppendCheckpoint()
+	requireFrozenLogs(t, formerKeyVectorsPath, log, port)
+}
+
+func TestOnlyOperatorsListFormerKeysAndNoneThatABrokerAssigned(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	log.TrackKeys()
+	broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
+	terminal := requireGrantVerdict(t, broker, "rival", "rival", 1, "")
+	broker.Rotate(terminal, logtest.NewSigner("terminal"))
+	for _, name := range []string{"revoked", "later", "current"} {
+		terminal.Rotate(terminal, logtest.NewSigner(name))
+	}
+	log.Admin.Rotate(broker, logtest.NewSigner("successor"))
+	state := log.CopyVerifier()
+	for _, test := range []struct {
+		signer   *logtest.Writer
+		name     string
+		expected []entry.PublicKey
+	}{
+		{log.Admin, "revoked", listNamedKeys("terminal")},
+		{log.Admin, "successor", listNamedKeys("broker")},
+		{log.Admin, "broker", nil},
+		{broker, "revoked", nil},
+	} {
+		if keys := state.GetRevocations().ListRevocationFormerKeys(getNamedKey(test.name), test.signer.GetPublicKey(), state.GetTimestamp()); !slices.Equal(keys, test.expected) {
+			t.Errorf("key %q under grant %d has the former keys %v, expected %v", test.name, test.signer.Grant, keys, test.expected)
+		}
+		prepared := verifier.Prepare(state.GetShardID(), [][]byte{signWithFormerKeys(test.signer, test.name, "rival")})
+		if err := state.CheckAuthority(&prepared[0], state.GetTimestamp()); (err == nil) != (test.signer == log.Admin) {
+			t.Errorf("admission under grant %d returned %v, expected a refusal only for the broker", test.signer.Grant, err)
+		}
+	}
 }
 
 func TestClientCannotSubmitABackfill(t *testing.T) {

@@ -22,7 +22,8 @@ type Revocations interface {
 	GetRevocation(digest entry.Hash) *Revocation
 	GetCoverage(revocation *Revocation, issuerPosition uint64) (isCovered, isReinstated bool)
 	HasCurrentSigner(e *entry.Entry, timestamp int64) bool
-	ListRevocationTargets(key, signer entry.PublicKey, timestamp int64) []*Grant
+	ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) []entry.PublicKey
+	ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant
 	NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool
 }
 

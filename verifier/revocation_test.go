@@ -18,6 +18,7 @@ import (
 const (
 	revocationVectorsPath = "../testdata/revocation_vectors.json"
 	backfillVectorsPath   = "../testdata/backfill_vectors.json"
+	formerKeyVectorsPath  = "../testdata/former_key_vectors.json"
 )
 
 func getNamedKey(name string) entry.PublicKey { return logtest.NewSigner(name).GetPublicKey() }
@@ -137,7 +138,7 @@ func requireFrozenLogs(t *testing.T, path string, log, port *logtest.Log) {
 }
 
 func FuzzRestoreStateWithRevocations(f *testing.F) {
-	for _, path := range []string{revocationVectorsPath, backfillVectorsPath} {
+	for _, path := range []string{revocationVectorsPath, backfillVectorsPath, formerKeyVectorsPath} {
 		var file struct{ Logs []logVector }
 		testutil.RequireNoError(f, json.Unmarshal(testutil.Must(os.ReadFile(path)), &file))
 		for _, log := range file.Logs {

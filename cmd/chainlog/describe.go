@@ -71,7 +71,11 @@ func describeRevocation(revocation *entry.RevokeKey) string {
 	if revocation.Signer != (entry.PublicKey{}) {
 		signer = "key " + revocation.Signer.String()
 	}
-	return fmt.Sprintf("revoke key %s in %s, below %s", revocation.PublicKey, scope, signer)
+	description := fmt.Sprintf("revoke key %s in %s, below %s", revocation.PublicKey, scope, signer)
+	if len(revocation.FormerKeys) > 0 {
+		description += fmt.Sprintf(", with the flattened copies of the grants from its former keys %v", revocation.FormerKeys)
+	}
+	return description
 }
 
 func describeRoots(roots entry.Roots) string {

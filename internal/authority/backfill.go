@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -71,7 +72,7 @@ func (s *State) ApplyBackfill(backfill *entry.Backfill, position uint64, timesta
 	}
 }
 
-// dependency is a revocation and one of the listDependentGrants of its key.
+// dependency is a revocation and one of its listDependentGrants.
 type dependency struct {
 	revocation *Revocation
 	grant      *Grant
@@ -81,7 +82,7 @@ type dependency struct {
 func (s *State) findDependencies(isListed map[uint64]bool) map[dependency]bool {
 	dependencies := map[dependency]bool{}
 	for _, revocation := range s.revocations {
-		for _, grant := range s.listDependentGrants(revocation.PublicKey) {
+		for _, grant := range s.listDependentGrants(&revocation.RevokeKey) {
 			if isListed[grant.Position] {
 				dependencies[dependency{revocation, grant}] = true
 			}
@@ -97,8 +98,9 @@ func (s *State) addIssuerKeys(grant *Grant, keys []entry.PublicKey) {
 	}
 }
 
-// listDependentGrants returns the grants that key controls, and the flattened copies of the grants below it. It may repeat one.
-func (s *State) listDependentGrants(key entry.PublicKey) []*Grant {
+// listDependentGrants returns the grants that the revoked key controls, and the flattened copies of the grants below it. It may repeat one.
+func (s *State) listDependentGrants(revocation *entry.RevokeKey) []*Grant {
+	key := revocation.PublicKey
 	grants := s.listControlledGrants(key)
 	if len(s.byIssuerKey) == 0 {
 		return grants
@@ -113,18 +115,51 @@ func (s *State) listDependentGrants(key entry.PublicKey) []*Grant {
 			continue
 		}
 		issuerKeys[key] = true
-		// Later keys are excluded, since a grant can be rotated to any key.
-		for _, formerKey := range s.listFormerKeys(grant) {
-			if formerKey == key {
-				break
-			}
+		for _, formerKey := range s.listPrecedingKeys(grant, key) {
 			issuerKeys[formerKey] = true
 		}
+	}
+	for _, formerKey := range revocation.FormerKeys {
+		issuerKeys[formerKey] = true
 	}
 	for issuerKey := range issuerKeys {
 		grants = append(grants, s.byIssuerKey[issuerKey]...)
 	}
 	return grants
+}
+
+// listPrecedingKeys returns the former keys of grant whose flattened copies pass to key, which controls it. A grant can
+// be issued or rotated to any key, so it excludes the keys after key, and those that a broker may have assigned and replaced.
+func (s *State) listPrecedingKeys(grant *Grant, key entry.PublicKey) []entry.PublicKey {
+	keys := s.listFormerKeys(grant)
+	if len(keys) > 0 && len(grant.Issuers) > 2 {
+		keys = keys[s.keyHistories[grant.Position].replacedCount:]
+	}
+	if index := slices.Index(keys, key); index >= 0 {
+		return keys[:index]
+	}
+	return keys
+}
+
+// ListRevocationFormerKeys returns the FormerKeys for a revocation of key by signer. The oldest come first, since copies
+// precede the backfill. Only the root keys and operators get any: no other signer is an ancestor of a flattened copy.
+func (s *State) ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) (formerKeys []entry.PublicKey) {
+	grants := s.listControlledGrants(key)
+	slices.SortFunc(grants, func(a, b *Grant) int { return cmp.Compare(a.Position, b.Position) })
+	isOperatorOrRoot := func(ancestor *Grant) bool {
+		return ancestor.PublicKey == signer && len(ancestor.Issuers) < 2 && ancestor.IsLive(timestamp)
+	}
+	for _, grant := range grants {
+		if key == signer || !grant.CanDelegate() || !slices.ContainsFunc(s.ListPath(grant.Parent), isOperatorOrRoot) {
+			continue
+		}
+		for _, formerKey := range s.listPrecedingKeys(grant, key) {
+			if len(formerKeys) < entry.MaxRevocationFormerKeys && !slices.Contains(formerKeys, formerKey) {
+				formerKeys = append(formerKeys, formerKey)
+			}
+		}
+	}
+	return formerKeys
 }
 
 // pruneIssuerKeys removes the issuer keys of pruned grants.

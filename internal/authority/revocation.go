@@ -107,9 +107,10 @@ func (s *State) CheckRevocation(e *entry.Entry, digest entry.Hash, timestamp int
 	return err
 }
 
-// ListRevocationTargets returns the live grants that a revocation of key by signer ends, without their descendants.
-func (s *State) ListRevocationTargets(key, signer entry.PublicKey, timestamp int64) []*Grant {
-	return slices.DeleteFunc(s.listDependentGrants(key), func(grant *Grant) bool {
+// ListRevocationTargets returns the live grants that revocation ends, without their descendants.
+func (s *State) ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant {
+	key, signer := revocation.PublicKey, revocation.Signer
+	return slices.DeleteFunc(s.listDependentGrants(revocation), func(grant *Grant) bool {
 		isBelowSigner := slices.ContainsFunc(s.ListPath(grant.Parent), func(ancestor *Grant) bool { return ancestor.PublicKey == signer })
 		return !grant.IsLive(timestamp) || !isBelowSigner && (key != signer || grant.PublicKey != key)
 	})
@@ -127,7 +128,7 @@ func (s *State) ApplyRevocation(e *entry.Entry, position uint64, timestamp int64
 			}
 		}
 	}
-	for _, grant := range s.ListRevocationTargets(revocation.PublicKey, revocation.Signer, timestamp) {
+	for _, grant := range s.ListRevocationTargets(e.RevokeKey, timestamp) {
 		s.revokeSubtree(grant, position)
 	}
 	s.addRevocation(revocation)
@@ -149,7 +150,7 @@ func (s *State) addRevocation(revocation *Revocation) {
 // NeedsNewSignature reports whether a revocation whose signer has been replaced in the shard
 // would otherwise have ended a live grant that no other revocation of the key covers.
 func (s *State) NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool {
-	return slices.ContainsFunc(s.listDependentGrants(revocation.PublicKey), func(grant *Grant) bool {
+	return slices.ContainsFunc(s.listDependentGrants(revocation), func(grant *Grant) bool {
 		wasSigner := func(ancestor *Grant) bool {
 			return ancestor.PublicKey == revocation.Signer || s.hasFormerKey(ancestor, revocation.Signer)
 		}

@@ -68,5 +68,9 @@ func (s *State) CheckRevocationAdmission(revocation *entry.RevokeKey, timestamp 
 	if !isAllowed {
 		return entry.Errorf(entry.CodeWrongKey, "key %s holds no live grant that can delegate, so it can revoke only itself", revocation.Signer)
 	}
+	// maxChargeBytes has no room for former keys.
+	if len(revocation.FormerKeys) > 0 && account != (entry.Hash{}) {
+		return entry.Errorf(entry.CodeWrongKey, "key %s holds no live grant from the root keys, so its revocation can list no former keys", revocation.Signer)
+	}
 	return s.checkAccount(account)
 }

@@ -23,7 +23,11 @@ func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.
 	if q.key == (entry.PublicKey{}) {
 		issuers = append(issuers, entry.RootGrant)
 	}
-	described := &api.RevokedKey{CanSign: canSign, TargetCount: uint64(len(state.ListRevocationTargets(revokedKey, q.key, q.timestamp)))}
+	targets := state.ListRevocationTargets(&entry.RevokeKey{PublicKey: revokedKey, Signer: q.key}, q.timestamp)
+	described := &api.RevokedKey{CanSign: canSign, TargetCount: uint64(len(targets))}
+	for _, formerKey := range state.ListRevocationFormerKeys(revokedKey, q.key, q.timestamp) {
+		described.FormerKeys = append(described.FormerKeys, formerKey[:])
+	}
 	for _, revocation := range state.ListRevocationsOf(revokedKey) {
 		for _, issuer := range issuers {
 			if isCovered, isReinstated := state.GetCoverage(revocation, issuer); isCovered {

@@ -34,7 +34,22 @@ The state lacked earlier rotations and the originals of flattened copies, so a f
 | Is it proved? | No, as with inherited facts. A faulty leader can omit a key, or link a grant to a key that the grant's own ancestor revokes. It adds no authority. | Embedded records. They cannot show that a list is complete, or that a grant is a copy. |
 
 No release recorded that a grant is a copy, so `internal/keyhistory` matches holder, subject and expiry. A copy keeps 32 issuer keys, the latest first. It stays the operator's child:
-a broker's own `revoke` cannot end it. `revoke` still applies the same match itself, for level 1 and for a key that a broker has held only in another shard since the backfill.
+a broker's own `revoke` cannot end it. `revoke` still applies the same match itself, for level 1 and for the cases that the next section leaves open.
+
+## Rotations in another shard
+
+A copy's issuer keys are fixed at the backfill, so its shard could not link it to a key that the broker got elsewhere afterwards. A `revoke_key` now lists the former keys
+that a majority of one shard reports. The ancestor check is unchanged, so a false list ends only grants that its signer could revoke by position.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Whose rotations does an entry list? | Those of the shard to which it is submitted. One command can thus sign several entries, and the nodes pass on each. | The union of all shards: signing would wait for the shard that is down. |
+| Who states them? | The signer. | The forwarding node, which could then revoke grants. |
+| Which keys of a sub-broker? | Those that signed their own rotation. | All. A broker could grant a rival's key, rotate that grant to a key that gets revoked, and so end the rival's copies. |
+| Who may list any? | The root keys and operators. | Brokers too. They have no copy below them, and each charge would need 2 KiB more. |
+
+Still open: the only shard with the rotation is down while `revoke` runs, or has pruned the grant; a broker rotated its sub-broker; the key is beyond the 32 issuer keys or the 64 former keys.
+A `revoke` that reaches every shard ends those copies from the history.
 
 ## Room for revoked keys
 

@@ -13,7 +13,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
-	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func (f *fixture) waitUntilRevoked(name string, shard entry.ShardName) {
@@ -43,13 +42,7 @@ func TestRevocationReachesAShardWhoseOnlyNodeWasDown(t *testing.T) {
 	f.issueGrant("admin", "nl/ams", "local", "append")
 	f.MustRun("", "checkpoint", "nl/ams")
 
-	spare.Stop()
-	for _, name := range []string{"rotated", "local"} {
-		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
-			t.Fatalf("expected a receipt of nl, and a failure: %s", result)
-		}
-	}
-	f.MustStart(spare)
+	f.revokeDuringOutage(spare, "rotated", "local")
 	f.waitUntilRevoked("thief", "nl/ams")
 	f.waitUntilRevoked("local", "nl/ams")
 	f.MustRun("", "status", "--wait")
@@ -74,31 +67,60 @@ func TestStatusReportsABackfillThatWaitsForAnotherShard(t *testing.T) {
 	f.MustRun("", "status", "--wait")
 }
 
-func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnotherShard(t *testing.T) {
-	f, _ := startFixtureBeforeUpgrade(t)
-	f.issueGrant("admin", "nl", "broker", "append,read,grant")
-	f.issueGrant("broker", "nl", "scanner", "append")
-	copyPosition := f.issueGrant("admin", "nl/rtm", "scanner", "append")
-	f.MustRun("", "upgrade", "finalize", "nl")
-	f.runAs("broker", "rotate", "nl", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
-
-	// A port that was down during `revoke` gets only this entry.
-	state := testutil.Must(f.Client.GetConfirmedVerifier(harness.NewContext(t), "nl/rtm"))
-	revocation := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{
-		PublicKey: f.getSigner("successor").GetPublicKey(), Signer: f.Client.GetSigner().GetPublicKey(), Country: "nl",
-	}}
-	revocation.Sign(entry.Hash{}, f.Client.GetSigner())
-	if verdict := state.Apply(&verifier.Prepare(state.GetShardID(), [][]byte{revocation.Encode()})[0], state.GetTimestamp()); verdict.Err != nil {
-		t.Fatal(verdict.Err)
+// rotateFlattenedBrokers gives each of names a broker with a scanner in source, and a flattened copy in destination.
+// It then finalizes the upgrade, and rotates each broker in source.
+func (f *fixture) rotateFlattenedBrokers(source, destination string, names ...string) {
+	f.t.Helper()
+	for _, name := range names {
+		f.issueGrant("admin", source, name+"-broker", "append,read,grant")
+		f.issueGrant(name+"-broker", source, name+"-scanner", "append")
+		f.issueGrant("admin", destination, name+"-scanner", "append")
 	}
+	f.MustRun("", "upgrade", "finalize", "nl")
+	for _, name := range names {
+		f.runAs(name+"-broker", "rotate", source, "--new-public-key", f.getKey(name+"-successor")).RequireExitCode(f.t, 0)
+	}
+}
+
+// revokeDuringOutage revokes the keys of names in the country while node is stopped.
+func (f *fixture) revokeDuringOutage(node *devcluster.Process, names ...string) {
+	f.t.Helper()
+	node.Stop()
+	for _, name := range names {
+		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
+			f.t.Fatalf("expected a receipt of nl, and a failure: %s", result)
+		}
+	}
+	f.MustStart(node)
+}
+
+func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnotherShard(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.rotateFlattenedBrokers("nl", "nl/rtm", "first", "second", "third")
+	f.revokeDuringOutage(spare, "first-successor")
+	f.waitUntilRevoked("first-scanner", "nl/rtm")
+	f.MustRun("", "status", "--wait")
+	f.requireGrantCounts("nl/rtm", map[string]int{"first-scanner": 0, "second-scanner": 1, "third-scanner": 1})
+
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("second-successor"))
+	f.runAsRoot("revoke", "nl/*", "--public-key", f.getKey("third-successor"))
+	f.requireGrantCounts("nl/rtm", map[string]int{"second-scanner": 0, "third-scanner": 0})
+}
+
+func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnUnreachableShard(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.rotateFlattenedBrokers("nl/rtm", "nl", "first")
+	f.revokeDuringOutage(spare, "first-successor")
+	f.waitUntilRevoked("first-scanner", "nl/rtm")
+	f.MustRun("", "status", "--wait")
 	var err error
-	if _, isLive := state.FindLiveGrant(copyPosition); isLive {
+	if len(testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl", f.getSigner("first-scanner").GetPublicKey()))) > 0 {
 		err = errors.New("the flattened copy is live")
 	}
 	testutil.ExpectFailure(t, "the flattened copy is live", err)
 
-	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("successor"))
-	f.requireGrantCounts("nl/rtm", map[string]int{"scanner": 0})
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("first-successor"))
+	f.requireGrantCounts("nl", map[string]int{"first-scanner": 0})
 }
 
 func TestForwardedRevocationEndsGrantsThatWereRotatedOrFlattenedBeforeTheUpgrade(t *testing.T) {
@@ -114,13 +136,7 @@ func TestForwardedRevocationEndsGrantsThatWereRotatedOrFlattenedBeforeTheUpgrade
 	f.MustRun("", "status", "--check")
 	f.MustRun("", "checkpoint", "nl/rtm")
 
-	spare.Stop()
-	for _, name := range []string{"rotated", "first-broker"} {
-		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
-			t.Fatalf("expected a receipt of nl, and a failure: %s", result)
-		}
-	}
-	f.MustStart(spare)
+	f.revokeDuringOutage(spare, "rotated", "first-broker")
 	f.waitUntilRevoked("thief", "nl/rtm")
 	f.waitUntilRevoked("first-scanner", "nl/rtm")
 	f.appendEvent("second-scanner", "nl/rtm")

@@ -77,6 +77,8 @@ export interface RevokeKey {
   country: string;
   scopeId: Buffer;
   nonce: Buffer;
+  /** The keys that preceded `key` in some shard. The flattened copies that have one as an issuer key end too. */
+  formerKeys: Buffer[];
 }
 
 /** The kind of an entry, with its fields. */
@@ -176,9 +178,14 @@ function decodeTarget(decoder: Decoder): Target {
   return { keyHash, position, index };
 }
 
+const MAX_REVOCATION_FORMER_KEY_COUNT = 64;
+
 function decodeRevokeKey(decoder: Decoder): RevokeKey {
-  const key = decoder.readFixed(KEY_SIZE);
-  const signer = decoder.readFixed(KEY_SIZE);
+  const readKey = () => decoder.readFixed(KEY_SIZE);
+  const firstKey = readKey();
+  const formerKeys = firstKey.some(Boolean) ? [] : decoder.readList(readKey, 1, MAX_REVOCATION_FORMER_KEY_COUNT);
+  const key = formerKeys.length === 0 ? firstKey : readKey();
+  const signer = readKey();
   const country = decoder.readText(0, 2);
   decoder.ensure(key.some(Boolean), "the revoked key is zero");
   decoder.ensure(/^([a-z]{2})?$/.test(country), "the country is not two lowercase letters");
@@ -189,6 +196,7 @@ function decodeRevokeKey(decoder: Decoder): RevokeKey {
     country,
     scopeId: decoder.readFixed(HASH_SIZE),
     nonce: decoder.readFixed(16),
+    formerKeys,
   };
 }
 

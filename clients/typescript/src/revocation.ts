@@ -36,14 +36,14 @@ export function revokeGrants(state: State, position: bigint, isTarget: (grant: G
 }
 
 /** Returns the test for the grants that `key` controls, and for the flattened copies of the grants below it. */
-function createDependencyTest(state: State, key: Buffer): (grant: Grant) => boolean {
+function createDependencyTest(state: State, { key, formerKeys }: RevokeKey): (grant: Grant) => boolean {
   const isKey = (other: Buffer) => other.equals(key);
   const isControlled = (grant: Grant) =>
     isKey(getKey(grant)) || grant.formerKeys.slice(grant.replacedKeyCount).some(isKey);
   const held = [...state.grants.values()].filter(
     (grant) => (isKey(getKey(grant)) || grant.formerKeys.some(isKey)) && isFromOperator(state, grant),
   );
-  const issuerKeys = held.length === 0 ? [key] : [];
+  const issuerKeys = held.length === 0 ? [key, ...formerKeys] : [...formerKeys];
   for (const grant of held.filter(isControlled)) {
     const keys = [...grant.formerKeys, getKey(grant)];
     issuerKeys.push(...keys.slice(0, keys.findIndex(isKey) + 1));
@@ -86,19 +86,21 @@ export function applyBackfill(state: State, { position, timestamp }: DecodedReco
     state.charges = new Map();
     return;
   }
-  const listDependent = (key: Buffer) => new Set([...additions.keys()].filter(createDependencyTest(state, key)));
+  const listDependent = (revocation: RevokeKey) =>
+    new Set([...additions.keys()].filter(createDependencyTest(state, revocation)));
   // No revocation has missed a dependency that the state already had, such as that of a reinstated key's new grant.
   const revocations = [...state.revocations.values()].map((revocation) => ({
     ...revocation,
-    previouslyDependent: listDependent(revocation.key),
+    previouslyDependent: listDependent(revocation),
   }));
   for (const [grant, { formerKeys, replacedKeyCount, issuerKeys }] of additions) {
     grant.replacedKeyCount = grant.replacedKeyCount > 0 ? grant.replacedKeyCount + formerKeys.length : replacedKeyCount;
     grant.formerKeys.unshift(...formerKeys);
     grant.issuerKeys.push(...issuerKeys);
   }
-  for (const { key, signer, signerPaths, previouslyDependent } of revocations) {
-    const dependent = listDependent(key);
+  for (const revocation of revocations) {
+    const { signer, signerPaths, previouslyDependent } = revocation;
+    const dependent = listDependent(revocation);
     const isSigner = (issuer: Grant) =>
       getKey(issuer).equals(signer) || signerPaths.includes(computeSubjectPath(state, issuer));
     revokeGrants(
@@ -139,7 +141,7 @@ export function applyRevocation(
     (grant) => grant.position !== 0n && grant.depth > 0 && grant.permissions & Permission.grant,
   );
   chargeAccount(state, key.equals(signer) ? signerGrants : delegatingGrants);
-  const isDependent = createDependencyTest(state, key);
+  const isDependent = createDependencyTest(state, fields);
   const paths = delegatingGrants.map((grant) => computeSubjectPath(state, grant));
   const signerPaths = [...new Set(paths)].slice(0, MAX_SIGNER_PATH_COUNT);
   revokeGrants(state, position, (grant) => {

@@ -1174,8 +1174,10 @@ type RevokedKey struct {
 	Revocations []*KeyRevocation `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// Whether it has never held one with the grant permission. Both are false on a replica without the history.
 	HasNeverDelegated bool `protobuf:"varint,5,opt,name=has_never_delegated,json=hasNeverDelegated,proto3" json:"has_never_delegated,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The former keys that a revocation for the country lists, to end flattened copies in other shards.
+	FormerKeys    [][]byte `protobuf:"bytes,120,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokedKey) Reset() {
@@ -1241,6 +1243,13 @@ func (x *RevokedKey) GetHasNeverDelegated() bool {
 		return x.HasNeverDelegated
 	}
 	return false
+}
+
+func (x *RevokedKey) GetFormerKeys() [][]byte {
+	if x != nil {
+		return x.FormerKeys
+	}
+	return nil
 }
 
 type KeyRevocation struct {
@@ -3487,14 +3496,16 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
 	"revokedKey\x12+\n" +
 	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
-	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xde\x01\n" +
+	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xff\x01\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
 	"\ftarget_count\x18\x02 \x01(\x04R\vtargetCount\x12$\n" +
 	"\x0ehas_held_grant\x18\x03 \x01(\bR\fhasHeldGrant\x12<\n" +
 	"\vrevocations\x18\x04 \x03(\v2\x1a.chainlog.v1.KeyRevocationR\vrevocations\x12.\n" +
-	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\"J\n" +
+	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\x12\x1f\n" +
+	"\vformer_keys\x18x \x03(\fR\n" +
+	"formerKeys\"J\n" +
 	"\rKeyRevocation\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
 	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +

@@ -73,7 +73,7 @@ func (t *Tracker) ListMissing(state *verifier.Verifier, timestamp int64, recipie
 	for _, prepared := range t.unrecorded {
 		switch revocation := prepared.Entry.RevokeKey; {
 		case state.GetInheritance().IsPending || !recorded.HasCurrentSigner(&prepared.Entry, timestamp) || revocation.Country != state.GetShardName().GetCountry():
-		case recipients[revocation.PublicKey] || len(recorded.ListRevocationTargets(revocation.PublicKey, revocation.Signer, timestamp)) > 0:
+		case recipients[revocation.PublicKey] || len(recorded.ListRevocationTargets(revocation, timestamp)) > 0:
 			effective = append(effective, prepared.Data)
 		case !state.GetShardName().IsRegistry() && state.CheckAuthority(prepared, timestamp) == nil:
 			others = append(others, prepared.Data)

@@ -190,7 +190,13 @@ func (e *Entry) readFields(r *reader) {
 	case KindRevoke:
 		e.TargetGrant = r.readVarint()
 	case KindRevokeKey:
-		e.RevokedKey, e.Revoker = PublicKey(r.readFixed(32)), PublicKey(r.readFixed(32))
+		if e.RevokedKey = PublicKey(r.readFixed(32)); e.RevokedKey == (PublicKey{}) {
+			for range r.readCount() {
+				r.readFixed(32) // former key
+			}
+			e.RevokedKey = PublicKey(r.readFixed(32))
+		}
+		e.Revoker = PublicKey(r.readFixed(32))
 		r.readBytes()        // country
 		r.readFixed(32 + 16) // scope and nonce
 	case KindReinstate:
