@@ -20,10 +20,10 @@ const (
 
 	// maxUnusedBytes is how much resident memory a slab keeps beyond its records,
 	// so that a slab whose size oscillates makes few system calls.
-	maxUnusedBytes = 16 << 10
+	maxUnusedBytes = 64 << 10
 	maxSpareBytes  = 64 << 10
 	// A slab has at most one hole in slotsPerHole slots, and at most maxHoleCount.
-	slotsPerHole = 64
+	slotsPerHole = 4
 	maxHoleCount = 32
 )
 
