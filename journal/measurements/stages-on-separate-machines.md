@@ -88,3 +88,7 @@ Commit c6b8505, one run each, none with an error or a violation. Times are in ms
 
 Removing any one of the three halves `replicate`, as a shared queue near saturation would. In the default run, the first node received 33,000 packets and 37 MB a second,
 and sent 29,000 packets and 48 MB.
+
+## Fourth question
+
+Does ack p50 fall on those machines if the busiest shard's leader passes its writers to the followers?

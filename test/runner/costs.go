@@ -44,10 +44,11 @@ func (c costTable) estimateCores(j job) float64 {
 	return max(minCores, estimate.cpuTime.Seconds()/estimate.wallTime.Seconds())
 }
 
-// hasLowPriority reports whether j is a short test. The long ones decide when the run ends, and a fault campaign
+// hasLowPriority reports whether j is a short and cheap test. The long ones decide when the run ends, and a costly one
 // that lacks processors falls ever further behind its load. A command shares its priority among many processes.
 func (c costTable) hasLowPriority(j job) bool {
-	return j.isTest() && c.estimateCost(j).wallTime < minLongTestTime
+	estimate := c.estimateCost(j)
+	return j.isTest() && max(estimate.wallTime, estimate.cpuTime) < minLongTestTime
 }
 
 func parseCosts(encoded string) (costTable, error) {
