@@ -2,9 +2,9 @@
 // their own while idle.
 //
 // A task normally starts at once. Under load, nearly every event would then have its own wakeups, packets
-// and sync, so the node reads and admits appends in rounds. A round is the only wait: later tasks run when
+// and sync, so the node reads and admits appends in rounds. Later tasks run when
 // their input arrives. Those of quiet shards share steps, each of which ends with one flush of the network
-// and the log. journal/decisions/append-path.md has the measurements.
+// and the log, at most once per stepInterval. journal/decisions/append-path.md has the measurements.
 package schedule
 
 import (
@@ -46,8 +46,12 @@ type Scheduler struct {
 	queue                     []*Task
 	needsFlush, isStepRunning bool
 	stepTimer                 *time.Timer
-	idleWorkers               []chan func()
-	isClosed                  bool
+	// flushTimer runs until nextFlushAt while isFlushDelayed is set.
+	flushTimer     *time.Timer
+	nextFlushAt    time.Duration
+	isFlushDelayed bool
+	idleWorkers    []chan func()
+	isClosed       bool
 	// alarms holds, by deadline, the tasks that share a timer.
 	alarms map[time.Duration][]*Task
 }
@@ -57,6 +61,8 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, origin: time.Now(), alarms: map[time.Duration][]*Task{}}
 	s.stepTimer = time.AfterFunc(time.Hour, s.addStepWorker)
 	s.stepTimer.Stop()
+	s.flushTimer = time.AfterFunc(time.Hour, s.flushIfRequested)
+	s.flushTimer.Stop()
 	return s
 }
 

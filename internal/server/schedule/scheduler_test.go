@@ -75,7 +75,7 @@ func TestBlockedTasksDelayOnlyTheirOwnStep(t *testing.T) {
 		for range 2 {
 			s.NewGroup().NewTask(func() { <-t.Context().Done() }).Start()
 		}
-		for index, delay := range []time.Duration{maxStepDuration + stepWorkerInterval, 0} {
+		for index, delay := range []time.Duration{2 * stepInterval, stepInterval} {
 			group := s.NewGroup()
 			group.NewTask(group.RequestFlush).Start()
 			time.Sleep(delay)
@@ -93,21 +93,75 @@ func TestTasksThatKeepArrivingPassABlockedTask(t *testing.T) {
 		var runCount, flushedCount atomic.Int32
 		s.config.Flush = func() { flushedCount.Store(runCount.Load()) }
 		s.NewGroup().NewTask(func() { <-t.Context().Done() }).Start()
-		resumeTime := time.Now().Add(maxStepDuration)
+		resumeTime := time.Now().Add(stepInterval)
 		for range taskCount {
 			group, startTime := s.NewGroup(), time.Now()
 			group.NewTask(func() {
 				if runCount.Add(1); time.Now().After(startTime) && time.Now().After(resumeTime) {
-					t.Errorf("a task waited for %s, until %s after maxStepDuration", time.Since(startTime), time.Since(resumeTime))
+					t.Errorf("a task waited for %s, until %s after stepInterval", time.Since(startTime), time.Since(resumeTime))
 				}
 				group.RequestFlush()
 			}).Start()
 			time.Sleep(arrivalInterval)
 		}
-		if runCount.Load() != taskCount || flushedCount.Load() != taskCount {
+		if synctest.Wait(); runCount.Load() != taskCount || flushedCount.Load() != taskCount {
 			t.Fatalf("%d tasks ran and %d were flushed, expected %d", runCount.Load(), flushedCount.Load(), taskCount)
 		}
 	})
+}
+
+func TestStepsShareFlushesAndPassABlockedTask(t *testing.T) {
+	runScheduler(t, func(t *testing.T, s *Scheduler, flushCount *atomic.Int32) {
+		const stepCount, tasksPerStep = 10, 20
+		startRounds(s)
+		s.NewGroup().NewTask(func() { <-t.Context().Done() }).Start()
+		var runCount atomic.Int32
+		for range stepCount * tasksPerStep {
+			group, startTime := s.NewGroup(), time.Now()
+			group.NewTask(func() {
+				if runCount.Add(1); time.Since(startTime) > stepInterval {
+					t.Errorf("a task waited for %s", time.Since(startTime))
+				}
+				group.RequestFlush()
+			}).Start()
+			time.Sleep(stepInterval / tasksPerStep)
+		}
+		time.Sleep(time.Second)
+		if runCount.Load() != stepCount*tasksPerStep || flushCount.Load() < stepCount || flushCount.Load() > stepCount+1 {
+			t.Fatalf("%d tasks ran with %d flushes in %d steps", runCount.Load(), flushCount.Load(), stepCount)
+		}
+	})
+}
+
+func TestEachRequestIsFlushedWithinStepIntervalAtABoundedRate(t *testing.T) {
+	for _, arrivalInterval := range []time.Duration{stepInterval / 17, stepInterval * 7 / 10, 3 * stepInterval} {
+		runScheduler(t, func(t *testing.T, s *Scheduler, _ *atomic.Int32) {
+			const requestCount = 100
+			startRounds(s)
+			flushTimes := make(chan time.Time, requestCount)
+			s.config.Flush = func() { flushTimes <- time.Now() }
+			var requestTimes []time.Time
+			for range requestCount {
+				requestTimes = append(requestTimes, time.Now())
+				s.NewGroup().RequestFlush()
+				time.Sleep(arrivalInterval)
+			}
+			time.Sleep(time.Second)
+			for previous := (time.Time{}); len(flushTimes) > 0; {
+				flushTime := <-flushTimes
+				if flushTime.Sub(previous) < stepInterval {
+					t.Fatalf("two flushes are %s apart, expected at least %s", flushTime.Sub(previous), stepInterval)
+				}
+				requestTimes = slices.DeleteFunc(requestTimes, func(requestTime time.Time) bool {
+					return !requestTime.After(flushTime) && flushTime.Sub(requestTime) <= stepInterval
+				})
+				previous = flushTime
+			}
+			if len(requestTimes) > 0 {
+				t.Fatalf("%d requests were not flushed within %s", len(requestTimes), stepInterval)
+			}
+		})
+	}
 }
 
 func TestAdmissionWaitsForARoundOnlyUnderLoad(t *testing.T) {

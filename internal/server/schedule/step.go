@@ -2,11 +2,8 @@ package schedule
 
 import "time"
 
-const (
-	// maxStepDuration is how long a step runs before it gains a goroutine, and stepWorkerInterval how long before each further one.
-	maxStepDuration    = 3 * time.Millisecond
-	stepWorkerInterval = time.Millisecond
-)
+// stepInterval is how long a step runs before it gains a goroutine, and the shortest time between two flushes of steps.
+const stepInterval = time.Millisecond
 
 // addToStep makes the running step, or a new one, run task, or flush if task is nil.
 func (s *Scheduler) addToStep(task *Task) {
@@ -18,7 +15,7 @@ func (s *Scheduler) addToStep(task *Task) {
 	}
 	needsWorker := !s.isStepRunning
 	if s.isStepRunning = true; needsWorker {
-		s.stepTimer.Reset(maxStepDuration)
+		s.stepTimer.Reset(stepInterval)
 	}
 	s.mutex.Unlock()
 	if needsWorker {
@@ -30,18 +27,26 @@ func (s *Scheduler) addToStep(task *Task) {
 func (s *Scheduler) addStepWorker() {
 	s.mutex.Lock()
 	s.isStepRunning = true
-	s.stepTimer.Reset(stepWorkerInterval)
+	s.stepTimer.Reset(stepInterval)
 	s.mutex.Unlock()
 	s.flushIfRequested()
 	s.StartWorker(s.runStep)
 }
 
+// flushIfRequested flushes at once, or leaves that to flushTimer if the last flush was less than stepInterval ago.
 func (s *Scheduler) flushIfRequested() {
 	s.mutex.Lock()
-	needsFlush := s.needsFlush
-	s.needsFlush = false
+	now, isRequested := time.Since(s.origin), s.needsFlush || s.isFlushDelayed
+	isDue := isRequested && now >= s.nextFlushAt
+	if isDue {
+		s.nextFlushAt = now + stepInterval
+		s.flushTimer.Stop()
+	} else if isRequested && !s.isFlushDelayed {
+		s.flushTimer.Reset(s.nextFlushAt - now)
+	}
+	s.needsFlush, s.isFlushDelayed = false, isRequested && !isDue
 	s.mutex.Unlock()
-	if needsFlush {
+	if isDue {
 		s.config.Flush()
 	}
 }
