@@ -104,6 +104,21 @@ The profile is flat: socket writes 12%, the Go scheduler 10%, signatures 9%, all
 Rounds do lengthen under CPU pressure. With the three nodes on 3 cores, half or more of the time passed in rounds of 6 to 24 ms. In one pair, the nodes took 2.4 cores
 for a visible p50 of 19 ms, and those of c66c6c6 took 2.5 for 50 ms.
 
+## A bound on the rate of flushes
+
+Steps that start on input had lost two properties of c66c6c6: a blocked task delays others by at most 1 ms, and steps flush at most once in 1 ms.
+Both hold again. Tasks still run at once, and so does a flush unless the last one was less than 1 ms ago. Busy shards, and nodes without rounds, use no steps for appends.
+
+The command above with `--warmup 4s`, three alternating pairs on 16 reserved cores. Tests loaded the other cores and the disk. The two bounds were not measured apart.
+
+| | Unbounded | Bounded |
+|---|---|---|
+| Nodes' cores | 4.2, 5.3, 5.0 | 4.6, 4.3, 4.5 |
+| Visible p50, ms | 5.4, 7.7, 7.1 | 8.1, 8.0, 8.2 |
+| Visible p99, ms | 202, 299, 218 | 109, 134, 145 |
+
+The median is 0.3 to 2.7 ms later. The p99 was lower in every pair, probably because the busy disk got fewer syncs. The change of CPU is within the noise, so the regression remains.
+
 ## Options that were rejected
 
 **Rounds on a timerfd.** The runtime's timers fire up to 1 ms late. I expected exact rounds to let three leaders share more steps. The nodes took 5.6 cores
