@@ -121,6 +121,14 @@ The median is 0.3 to 2.7 ms later. The p99 was lower in every pair, probably bec
 
 ## Options that were rejected
 
+**Rounds of 1.5 ms**, to recover the median receipt at 40,000/s from 2,000 connections. Runs alternated on 16 cores of a loaded host, whose noise exceeds
+the expected gain of 0.75 ms. The default stays until a quiet host decides.
+
+| Rounds | Ack p50, ms | Nodes' cores | Stolen cores |
+|---|---|---|---|
+| 3 ms | 8.3, 10.0, 9.7 | 4.93, 5.10, 5.11 | 0.74, 0.28, 0.57 |
+| 1.5 ms | 13.1, 9.3, 7.7 | 5.25, 5.46, 5.83 | 1.06, 0.47, 0.18 |
+
 **Rounds on a timerfd.** The runtime's timers fire up to 1 ms late. I expected exact rounds to let three leaders share more steps. The nodes took 5.6 cores
 against 5.2 on 200 shards, and 5.6 against 5.4 at 40,000/s, with no lower latency. One run each.
 
