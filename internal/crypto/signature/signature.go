@@ -8,7 +8,6 @@ package signature
 import (
 	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/ridgeway-exchange/chainlog/internal/crypto/simd"
 )
@@ -70,19 +69,4 @@ func verifyBatchWithLibrary(items []Item, valid []bool) {
 	}
 	_, results := batch.Verify(nil)
 	copy(valid, results)
-}
-
-// IsValidPublicKey reports whether publicKey is the canonical encoding of a curve point that is
-// not of small order. ZIP-215 accepts forged signatures for small-order keys, so only keys that
-// pass this check may receive authority.
-func IsValidPublicKey(publicKey *[32]byte) bool {
-	compressed := (*curve.CompressedEdwardsY)(publicKey)
-	if !compressed.IsCanonicalVartime() {
-		return false
-	}
-	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY(compressed); err != nil {
-		return false
-	}
-	return !point.IsSmallOrder()
 }

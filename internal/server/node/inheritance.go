@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // fetchInheritance implements shard.Environment.FetchInheritance. Once the split is saved, one replica of the country's shard suffices.
-func (n *Node) fetchInheritance(ctx context.Context, port registry.ShardDefinition) (source verifier.InheritanceSource, _ error) {
+func (n *Node) fetchInheritance(ctx context.Context, port registry.ShardDefinition, knownState []byte) (source verifier.InheritanceSource, _ error) {
 	logClient, err := n.getLogClient()
 	if err != nil {
 		return source, err
@@ -26,6 +27,9 @@ func (n *Node) fetchInheritance(ctx context.Context, port registry.ShardDefiniti
 	checkpoint, err := fetchNextCheckpoint(ctx, logClient, countryShard, splitPosition)
 	if err != nil {
 		return source, err
+	}
+	if bytes.Equal(checkpoint.State, knownState) {
+		return verifier.InheritanceSource{State: knownState}, nil
 	}
 	positions, err := verifier.ListInheritedPositions(checkpoint.State)
 	if err != nil {

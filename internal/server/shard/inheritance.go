@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -19,14 +20,22 @@ const (
 	maxImportRetryDelay   = time.Second
 )
 
+// builtImport has the inherit entries for one encoded state of the predecessor. It outlasts a failed attempt,
+// since under overload, fetching and building them can take longer than a replica stays the leader.
+type builtImport struct {
+	state   []byte
+	entries [][]byte
+}
+
 // runImport makes a pending port inherit its country's grants whenever this replica leads. It returns once the port is open.
 func (s *Runner) runImport(ctx context.Context) {
 	defer s.problems.setError(problemImportFailed, nil)
+	var built builtImport
 	for backoff := (retry.Backoff{MaxDelay: maxImportRetryDelay}); s.isPending.Load() && ctx.Err() == nil; {
 		if !s.status.Load().IsLeader || s.GetApplied().Position < entry.GenesisPosition {
 			s.problems.setError(problemImportFailed, nil)
 			wait.Sleep(ctx, importPollInterval)
-		} else if err := s.importGrants(ctx); err != nil {
+		} else if err := s.importGrants(ctx, &built); err != nil {
 			s.problems.setError(problemImportFailed, err)
 			wait.Sleep(ctx, backoff.GetNextDelay(retry.ConvertError(err)))
 		}
@@ -34,20 +43,24 @@ func (s *Runner) runImport(ctx context.Context) {
 }
 
 // importGrants proposes the inherit entries that the port lacks. The verifier refuses those that another leader has committed meanwhile.
-func (s *Runner) importGrants(ctx context.Context) error {
+func (s *Runner) importGrants(ctx context.Context, built *builtImport) error {
 	// The split redirects the writers, so the port must have a majority first.
 	if _, err := s.ConfirmPosition(ctx); err != nil || !s.isPending.Load() {
 		return err
 	}
 	definition, _ := s.env.GetRegistry().GetShard(s.name)
-	source, err := s.env.FetchInheritance(ctx, definition)
+	source, err := s.env.FetchInheritance(ctx, definition, built.state)
 	if err != nil {
 		return err
 	}
-	entries, err := verifier.BuildInheritance(source)
-	if err != nil {
-		return err
+	if !bytes.Equal(source.State, built.state) {
+		entries, err := verifier.BuildInheritance(source)
+		if err != nil {
+			return err
+		}
+		*built = builtImport{source.State, entries}
 	}
+	entries := built.entries
 	// The first entry restarts a partial import of another state, and is refused after one of the same.
 	if err := s.proposeDerived(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
 		return err

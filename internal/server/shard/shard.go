@@ -89,7 +89,8 @@ type Environment struct {
 	// GetPeerClient returns the PeerService of another node.
 	GetPeerClient func(entry.Node) apiconnect.PeerServiceClient
 	// FetchInheritance submits a port's planned split if necessary, and returns what the port inherits.
-	FetchInheritance func(context.Context, registry.ShardDefinition) (verifier.InheritanceSource, error)
+	// If the predecessor's state equals knownState, the result has only its State.
+	FetchInheritance func(ctx context.Context, port registry.ShardDefinition, knownState []byte) (verifier.InheritanceSource, error)
 	// BuildBackfill returns the next backfill entries of a shard.
 	BuildBackfill func(context.Context, entry.ShardName) ([][]byte, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
