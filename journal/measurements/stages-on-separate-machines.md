@@ -92,3 +92,19 @@ and sent 29,000 packets and 48 MB.
 ## Fourth question
 
 Does ack p50 fall on those machines if the busiest shard's leader passes its writers to the followers?
+
+## Fourth result
+
+No, so the change was not kept. The variants alternated on another set of 17 machines, whose nodes lost at most 0.6 cores, with `--warmup 20s --duration 12s`. No run had an error or a violation.
+
+| Pair | The leader keeps its writers: ack p50, p99; visible p99 | It passes them on |
+|---|---|---|
+| 1 | 29, 134; 137 | 35, 216; 191 |
+| 2 | 21, 75; 106 | 21, 65; 74 |
+| 3 | 20, 44; 60 | 25, 111; 98 |
+
+`head` fell by 1 ms, and `writer` rose by 1 to 6. The followers' machines probably took over the queue. Only further machines can take the writers' packets off the replicas.
+
+## Fifth question
+
+Seventeen machines hold only 19 of the busiest shard's 200 views. What are the latencies with all 527 views of two countries, on the 90 machines on which c66c6c6 had a visible p99 of seconds?
