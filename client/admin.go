@@ -87,7 +87,7 @@ func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, 
 	if err != nil {
 		return nil, err
 	}
-	if state.incompleteAcceptance != nil && !slices.ContainsFunc(state.grants, func(grant HeldGrant) bool { return grant.Permissions != entry.PermissionRead }) {
+	if state.incompleteAcceptance != nil && !slices.ContainsFunc(state.grants, func(grant HeldGrant) bool { return !grant.Permissions.IsReadOnly() }) {
 		return nil, state.incompleteAcceptance
 	}
 	return state.listDelegatedGrants(), nil
@@ -243,7 +243,7 @@ func (c *Client) getGrantReceipt(ctx context.Context, shard entry.ShardName, hel
 
 // isSameGrant reports whether held makes requested redundant.
 func isSameGrant(held *entry.Grant, requested *GrantRequest) bool {
-	return held.Subject == requested.Subject && held.Permissions == requested.Permissions && held.Depth == requested.Depth &&
+	return held.Subject == requested.Subject && held.Party == requested.Party && held.Permissions == requested.Permissions && held.Depth == requested.Depth &&
 		slices.Equal(held.TypePrefixes, requested.TypePrefixes) &&
 		held.ExpiresAt <= requested.ExpiresAt && held.ExpiresAt >= requested.ExpiresAt-requested.ExpiryTolerance.Microseconds()
 }

@@ -125,7 +125,7 @@ func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
 		results := f.client.SubmitProposal(t.Context(), proposal)
 		testutil.RequireCode(t, results[0].Err, entry.CodeThresholdNotMet)
 		requireEqual(t, "outcome of the second entry", results[1].Outcome, client.Refused)
-		proposal.Sign(signer)
+		testutil.RequireNoError(t, proposal.Sign(signer))
 		testutil.RequireNoError(t, client.SaveProposal(path, proposal))
 	}
 	proposal, err := client.LoadProposal(path)

@@ -141,7 +141,7 @@ func New(options Options) (*Client, error) {
 func newClient(ctx context.Context, shared *cluster, signer *entry.Signer, certificate *tls.Certificate) (*Client, error) {
 	if certificate == nil {
 		var err error
-		if certificate, err = transport.NewCertificate(signer.GetPrivateKey()); err != nil {
+		if certificate, err = transport.NewCertificate(signer.GetCryptoSigner()); err != nil {
 			return nil, entry.AsError(err)
 		}
 	}

@@ -140,11 +140,13 @@ func (c *signedCondition) encodeInto(message *api.ConditionalEntry) {
 	}
 }
 
-// signCondition returns the condition for conditional, which has its header.
-func signCondition(shardID entry.Hash, signer *entry.Signer, conditional *entry.Entry, lastPosition uint64) *signedCondition {
+// signFallback signs the fallback of conditional, which has its header.
+func (c *signedCondition) signFallback(shardID entry.Hash, signer *entry.Signer, conditional *entry.Entry) (err error) {
 	fallback := conditional.DeriveFallback()
-	digest := fallback.Sign(shardID, signer)
-	return &signedCondition{lastPosition: lastPosition, fallbackSignature: fallback.Signatures[0], fallbackDigest: digest}
+	if c.fallbackDigest, err = fallback.TrySign(shardID, signer); err == nil {
+		c.fallbackSignature = fallback.Signatures[0]
+	}
+	return err
 }
 
 // signedEntry is an encoded entry, and its condition or nil.

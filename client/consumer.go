@@ -99,6 +99,8 @@ type Consumer struct {
 	deferredCount atomic.Int64
 	heads         headTracker
 	conflictOnce  sync.Once
+	// abandonedRoot is that of the last head that checkAbandonedHead has ignored.
+	abandonedRoot atomic.Pointer[entry.Hash]
 	// registryCheckTime is when detectLostShard last reached a conclusion. The monitor goroutine owns it.
 	registryCheckTime time.Time
 	subscriber        *subscriber.Subscriber

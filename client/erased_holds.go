@@ -96,7 +96,7 @@ func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, tar
 		}
 		position = head.Size
 	}
-	if report.isConditional, err = c.supportsErasureConditions(ctx, shard); err != nil {
+	if report.isConditional, err = c.hasFeatureLevel(ctx, shard, entry.FeatureLevelRecordedFacts); err != nil {
 		return report, err
 	}
 	search := holdSearch{

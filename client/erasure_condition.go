@@ -49,18 +49,18 @@ func (r *HoldReport) NewTombstones(targets []entry.Target) ([]entry.Entry, error
 	return tombstones, nil
 }
 
-// supportsErasureConditions uses the cached feature level if the registry is unavailable, which must not prevent an erasure.
-func (c *Client) supportsErasureConditions(ctx context.Context, shard entry.ShardName) (bool, error) {
+// hasFeatureLevel uses the cached feature level if the registry is unavailable, which must not prevent an erasure.
+func (c *Client) hasFeatureLevel(ctx context.Context, shard entry.ShardName, level entry.FeatureLevel) (bool, error) {
 	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
 	if err != nil {
 		return false, err
 	}
-	if state.GetFeatureLevel() < entry.FeatureLevelRecordedFacts {
+	if state.GetFeatureLevel() < level {
 		if current, err := c.GetRegistry(ctx, shard.GetCountry()); err == nil {
 			state = current
 		}
 	}
-	return state.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts, nil
+	return state.GetFeatureLevel() >= level, nil
 }
 
 func getErasureCondition(content *entry.Entry) *entry.ErasureCondition {

@@ -9,14 +9,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// GrantCache holds the subjects and issuers of one shard's grants. The zero value is empty, and it
+// GrantCache holds the subjects, parties and issuers of one shard's grants. The zero value is empty, and it
 // is safe for concurrent use.
-type GrantCache struct{ paths sync.Map }
+type GrantCache struct{ paths, parties sync.Map }
 
-// DescribeRecord gives a single record the Subject and Issuers that a Consumer sets, even if its grant has ended.
+// DescribeRecord gives a single record the Subject, Party and Issuers that a Consumer sets, even if its grant has ended.
 func (g *GrantCache) DescribeRecord(ctx context.Context, c *Client, shard entry.ShardName, record *Record) error {
 	if err := g.loadGrants(ctx, c, shard, []uint64{record.Entry.Grant}); err != nil {
 		return err
+	}
+	if party, found := g.parties.Load(record.Entry.Grant); found {
+		record.Party = party.(string)
 	}
 	// As in a verdict, the root keys have nil issuers, which Reduce can tell from empty ones.
 	path := g.findPath(record.Entry.Grant)
@@ -96,7 +99,9 @@ func (g *GrantCache) loadGrants(ctx context.Context, c *Client, shard entry.Shar
 		if created == nil || issuance.Grant >= record.Position {
 			return entry.Errorf(entry.CodeChainMismatch, "position %d is named as a grant, but it holds a %s entry under grant %d", record.Position, issuance.Kind, issuance.Grant)
 		}
-		subjects[i], issuers[i] = created.Subject, issuance.Grant
+		if subjects[i], issuers[i] = created.Subject, issuance.Grant; created.Party != "" {
+			g.parties.Store(record.Position, created.Party)
+		}
 	}
 	if err := g.loadGrants(ctx, c, shard, issuers); err != nil {
 		return err

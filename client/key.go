@@ -9,13 +9,16 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/crypto/ssh"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 const keyBlockType = "PRIVATE KEY"
 
-// LoadKey reads an Ed25519 private key in PKCS #8 PEM.
+// LoadKey reads an Ed25519 private key in PKCS #8 PEM. If the file is an OpenSSH public key instead,
+// the Signer asks the SSH agent at $SSH_AUTH_SOCK for each signature.
 func LoadKey(path string) (*entry.Signer, error) {
 	data, err := fileutil.ReadFile(path, fileutil.MaxSettingsBytes)
 	if err != nil {
@@ -28,13 +31,19 @@ func LoadKey(path string) (*entry.Signer, error) {
 			return entry.NewSigner(privateKey), nil
 		}
 	}
+	if publicKey, _, _, _, err := ssh.ParseAuthorizedKey(data); err == nil {
+		return newAgentSigner(path, publicKey)
+	}
 	return nil, entry.Errorf(entry.CodeInvalidConfiguration,
-		"key file %s does not hold an unencrypted Ed25519 key in PKCS #8 PEM; create one with 'chainlog key generate'", path)
+		"key file %s does not hold an unencrypted Ed25519 key in PKCS #8 PEM, or the OpenSSH public key of one in an SSH agent; create one with 'chainlog key generate'", path)
 }
 
 // SaveKey durably writes signer's private key to a new file with mode 0600. It never replaces a
 // file: if path exists, the error has entry.CodeAlreadyExists.
 func SaveKey(path string, signer *entry.Signer) error {
+	if signer.IsExternal() {
+		return entry.Errorf(entry.CodeInvalidArgument, "key %s is external, so it cannot be saved to %s", signer.GetPublicKey(), path)
+	}
 	encoded, err := x509.MarshalPKCS8PrivateKey(signer.GetPrivateKey())
 	if err != nil {
 		return entry.AsError(err)

@@ -228,7 +228,9 @@ func (c *Consumer) compareWithReplicas(replicas []node, turn int, isIdle bool) {
 			c.detectRollback(known, replicas)
 		}
 	}
-	c.subscriber.ObserveHead(observed.Size)
+	if !c.isAbandonedHead(observed) {
+		c.subscriber.ObserveHead(observed.Size)
+	}
 	// The source usually delivers the same head in a moment, which saves the call for a proof.
 	if known.Size > 0 && !c.heads.waitUntilReceived(c.ctx, observed) {
 		_ = c.compareHeads(c.heads.getLatestHead(), observed) // Without a proof, the next comparison repeats the check.
@@ -266,7 +268,8 @@ func (c *Consumer) waitForOtherHead(replicas []node, known proof.Head, turn int)
 	return result.head, result.err
 }
 
-// compareHeads returns nil if the heads are consistent. If they fork, it stops the Consumer.
+// compareHeads returns nil if the heads are consistent. If they fork, it stops the Consumer,
+// unless a recovery has abandoned observed.
 func (c *Consumer) compareHeads(known, observed proof.Head) error {
 	ctx, cancel := context.WithTimeout(c.ctx, compareTimeout)
 	defer cancel()
@@ -274,6 +277,11 @@ func (c *Consumer) compareHeads(known, observed proof.Head) error {
 	if evidence == nil {
 		return err
 	}
+	if err := c.checkAbandonedHead(known, observed); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(c.ctx, compareTimeout)
+	defer cancel()
 	registryLog, err := c.client.GetRegistryLog(ctx, c.shard.GetCountry())
 	if err != nil {
 		return err

@@ -92,7 +92,7 @@ func (v *pageVerifier) verifyPages(pages []*api.Page) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkInheritedHeads(snapshot.state, result.candidate.GetRecords()); err != nil {
+	if err := batch.CheckInheritedHeads(snapshot.state, result.candidate.GetRecords()); err != nil {
 		return nil, err
 	}
 	if err := v.checkSavedHead(result.Head); err != nil {

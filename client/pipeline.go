@@ -196,6 +196,24 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 	return batch
 }
 
+// cancelBatch ends the attempts of a batch that could not be signed, and abandons every entry that is not in flight.
+// Those with a sequence number become fillers, which are sent with the next entry.
+func (p *pipeline) cancelBatch(batch []outgoingEntry, cause *entry.Error) {
+	for i := range batch {
+		if pending := p.findInFlight(batch[i].Sequence); pending != nil {
+			pending.isInFlight, pending.failure = false, nil
+			p.inFlightCount--
+		}
+	}
+	p.hasFailed = true
+	p.dropUsedSequences()
+	for _, pending := range p.undelivered {
+		if !pending.isInFlight {
+			p.abandon(pending, cause)
+		}
+	}
+}
+
 // numberNextEntry gives the first waiting entry the next sequence number, if the session allows it.
 func (p *pipeline) numberNextEntry(now time.Time) bool {
 	for len(p.waiting) > 0 {

@@ -180,7 +180,9 @@ func (c *Client) fenceMovedEntry(ctx context.Context, shard entry.ShardName, mov
 		return Result{Outcome: Unknown, Err: err}
 	}
 	filler := entry.Entry{Kind: entry.KindEvents, Grant: header.Grant, Stream: header.Stream, Sequence: header.Sequence, Session: header.Session + 1}
-	filler.Sign(route.shardID, c.signer)
+	if _, err := filler.TrySign(route.shardID, c.signer); err != nil {
+		return Result{Outcome: Unknown, Err: err}
+	}
 	result := c.confirmRefusal(ctx, shard, signedEntry{data: filler.Encode()}, false)
 	if result.Outcome == Saved {
 		return refusal

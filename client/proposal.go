@@ -72,7 +72,7 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 		if content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events); content.ValidateFields() != nil {
 			return nil, content.ValidateFields()
 		}
-		if content.Kind.NeedsGrant() {
+		if content.NeedsGrant() {
 			content = rootSession.addHeader(content, nextSequence)
 			nextSequence++
 		}
@@ -81,11 +81,17 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 	return proposed, nil
 }
 
-// Sign adds signer's signature to every entry.
-func (p *Proposal) Sign(signer *entry.Signer) {
-	for i := range p.Entries {
-		p.Entries[i].Entry.Sign(p.Entries[i].ShardID, signer)
+// Sign adds signer's signature to every entry, or to none if an external key fails.
+func (p *Proposal) Sign(signer *entry.Signer) error {
+	signed := slices.Clone(p.Entries)
+	for i := range signed {
+		signed[i].Entry.Signatures = slices.Clone(signed[i].Entry.Signatures)
+		if _, err := signed[i].Entry.TrySign(signed[i].ShardID, signer); err != nil {
+			return err
+		}
 	}
+	copy(p.Entries, signed)
+	return nil
 }
 
 // SaveProposal atomically replaces the file at path.

@@ -13,7 +13,7 @@ func TestProposalWithAnInvalidSignatureIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "proposal.json")
 	revocation := entry.Entry{Kind: entry.KindRevoke, Sequence: 1, Revoke: &entry.Revoke{Grant: 2}}
 	proposal := &client.Proposal{Entries: []client.ProposedEntry{{Shard: "nl/rtm", ShardID: entry.Hash{1}, Entry: revocation}}}
-	proposal.Sign(entry.GenerateSigner())
+	testutil.RequireNoError(t, proposal.Sign(entry.GenerateSigner()))
 	testutil.RequireNoError(t, client.SaveProposal(path, proposal))
 	testutil.Must(client.LoadProposal(path))
 

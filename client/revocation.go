@@ -164,7 +164,9 @@ func (r *keyRevocation) isNeededIn(shard entry.ShardName, described *api.Revoked
 func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName, formerKeys []entry.PublicKey) []Result {
 	signed := r.buildEntry(formerKeys)
 	signed.RevokeKey.Signer = r.client.getIssuerKey(ctx, shard)
-	signed.Sign(entry.Hash{}, r.client.signer)
+	if _, err := signed.TrySign(entry.Hash{}, r.client.signer); err != nil {
+		return []Result{newFailedResult(entry.AsError(err), false)}
+	}
 	results := r.client.SubmitNew(ctx, shard, signed.Encode())
 	if !hasFailure(results) {
 		r.isSaved.Store(true)

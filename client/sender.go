@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
@@ -155,8 +157,11 @@ func (s *sender) confirmFirstFailure() {
 	// or will be, reported as refused while the shard can still save it.
 	var result Result
 	if isRefused || isReversedByRotation(failure.Code) {
-		filler.Sign(session.shardID, s.client.signer)
-		result = s.client.confirmRefusal(s.ctx, s.getTarget().name, signedEntry{data: filler.Encode()}, false)
+		if _, err := filler.TrySign(session.shardID, s.client.signer); err != nil {
+			result = Result{Outcome: Unknown, Err: err}
+		} else {
+			result = s.client.confirmRefusal(s.ctx, s.getTarget().name, signedEntry{data: filler.Encode()}, false)
+		}
 	}
 	sendsContent := !isRefused && !isReversedByRotation(entry.GetCode(result.Err)) && result.Outcome != Unknown
 	if sendsContent {
@@ -199,6 +204,7 @@ func (s *sender) openSession() error {
 		return nil
 	}
 	pending, targets := s.pipeline.waiting[0], s.pipeline.listWaitingTargets()
+	queueTime := pending.queueTime
 	s.endTurn()
 	if current := s.pipeline.session; current != nil {
 		if s.idleSessions == nil {
@@ -208,7 +214,7 @@ func (s *sender) openSession() error {
 	}
 	s.mutex.Unlock()
 
-	if !s.isStateSufficient(&pending.content) {
+	if !s.isStateSufficient(&pending.content, queueTime) {
 		if err := s.refreshState(pending.content, targets); err != nil {
 			return err
 		}
@@ -232,7 +238,7 @@ func (s *sender) openSession() error {
 }
 
 // isStateSufficient reports whether the known state refuses content, or selects the grant of an idle or yielded session for it.
-func (s *sender) isStateSufficient(content *entry.Entry) bool {
+func (s *sender) isStateSufficient(content *entry.Entry, queueTime time.Time) bool {
 	if s.state == nil {
 		return false
 	}
@@ -241,7 +247,7 @@ func (s *sender) isStateSufficient(content *entry.Entry) bool {
 		return !grant.isRenewalDue() && (s.idleSessions[grant.Position].session != nil || s.hasYielded && grant.Position == s.previousGrant)
 	}
 	_, hasTarget := getTarget(content)
-	return !hasTarget && !s.state.isPartial && s.state.incompleteAcceptance == nil && time.Since(s.state.fetchTime) < writerStateMaxAge
+	return !hasTarget && !s.state.isPartial && s.state.incompleteAcceptance == nil && queueTime.Sub(s.state.requestTime) < writerStateMaxAge
 }
 
 // switchSession starts next, or resumes the idle session of grant. The caller holds the mutex.
@@ -308,7 +314,7 @@ func (s *sender) sendBatch() error {
 // a callback. If that takes more than signing and writing, it returns false and keeps the mutex.
 func (s *sender) trySendAndUnlock(now time.Time) bool {
 	connection := s.connection
-	if s.isSending || connection == nil || s.pipeline.sendIndex < len(s.pipeline.numbered) || s.pipeline.getNextAction() != actionSend {
+	if s.isSending || connection == nil || s.client.signer.IsExternal() || s.pipeline.sendIndex < len(s.pipeline.numbered) || s.pipeline.getNextAction() != actionSend {
 		return false
 	}
 	s.isSending = true
@@ -343,13 +349,21 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	if len(s.batch) == 0 {
 		return true
 	}
-	sent := s.signBatch(shardID)
+	sent, err := s.signBatch(shardID)
+	if err != nil {
+		// Only an external key fails, so this is the sender's goroutine, which may run callbacks.
+		s.mutex.Lock()
+		s.pipeline.cancelBatch(s.batch, entry.AsError(err))
+		clear(s.batch)
+		s.deliverAndUnlock()
+		return true
+	}
 	buffer := requestBuffers.Get().(*requestBuffer)
 	defer requestBuffers.Put(buffer)
 	buffer.setEntries(s.batch, sent, s.getForPort())
 	buffer.request.Shard, buffer.request.FirstId = string(s.getTarget().name), s.batch[0].Sequence
 	clear(s.batch)
-	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
+	isSent, err = connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
 	if err != nil {
 		// The receiver's read then fails, and it ends the attempts in flight.
 		connection.Close()
@@ -358,8 +372,11 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 }
 
 // signBatch signs s.batch, and records and returns what its receipts are checked against.
-func (s *sender) signBatch(shardID entry.Hash) []sentEntry {
-	sent := signEntries(shardID, s.client.signer, s.batch)
+func (s *sender) signBatch(shardID entry.Hash) ([]sentEntry, error) {
+	sent, err := signEntries(shardID, s.client.signer, s.batch)
+	if err != nil {
+		return nil, err
+	}
 	for i := 0; s.options.KeepProofs && i < len(sent); i++ {
 		sent[i].data = s.batch[i].Encode()
 	}
@@ -370,7 +387,7 @@ func (s *sender) signBatch(shardID entry.Hash) []sentEntry {
 			pending.sent = sent[i]
 		}
 	}
-	return sent
+	return sent, nil
 }
 
 // requestBuffer is a request and the memory of its entries. The Writers of a process share a few,
@@ -394,30 +411,37 @@ func (b *requestBuffer) setEntries(entries []outgoingEntry, sent []sentEntry, fo
 }
 
 // signEntries signs entries, on several cores if there are enough.
-func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEntry) []sentEntry {
+func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEntry) ([]sentEntry, error) {
 	signed := make([]sentEntry, len(entries))
-	signRange := func(start, end int) {
-		for i := start; i < end; i++ {
-			digest := entries[i].Sign(shardID, signer)
-			signed[i] = sentEntry{digest: digest, signatures: entries[i].Signatures}
-			if lastPosition := entries[i].ifLastPosition; lastPosition != nil {
-				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, *lastPosition)
-				signed[i].condition.countryPosition = entries[i].countryPosition
-			} else if erasure := getErasureCondition(&entries[i].Entry); erasure != nil {
-				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, 0)
-				signed[i].condition.erasure = erasure
-			}
+	signRange := func(start, end int) (err error) {
+		for i := start; i < end && err == nil; i++ {
+			signed[i], err = signEntry(shardID, signer, &entries[i])
 		}
+		return err
 	}
 	if len(entries) < 2*minEntriesPerSigner {
-		signRange(0, len(entries))
-		return signed
+		return signed, signRange(0, len(entries))
 	}
 	signerCount := min(len(entries)/minEntriesPerSigner, runtime.GOMAXPROCS(0))
-	var signers sync.WaitGroup
+	var signers errgroup.Group
 	for i := range signerCount {
-		signers.Go(func() { signRange(i*len(entries)/signerCount, (i+1)*len(entries)/signerCount) })
+		signers.Go(func() error { return signRange(i*len(entries)/signerCount, (i+1)*len(entries)/signerCount) })
 	}
-	signers.Wait()
-	return signed
+	return signed, signers.Wait()
+}
+
+// signEntry signs outgoing and the fallback of its condition.
+func signEntry(shardID entry.Hash, signer *entry.Signer, outgoing *outgoingEntry) (signed sentEntry, err error) {
+	if signed.digest, err = outgoing.TrySign(shardID, signer); err != nil {
+		return signed, err
+	}
+	signed.signatures = outgoing.Signatures
+	if outgoing.ifLastPosition != nil {
+		signed.condition = &signedCondition{lastPosition: *outgoing.ifLastPosition, countryPosition: outgoing.countryPosition}
+	} else if erasure := getErasureCondition(&outgoing.Entry); erasure != nil {
+		signed.condition = &signedCondition{erasure: erasure}
+	} else {
+		return signed, nil
+	}
+	return signed, signed.condition.signFallback(shardID, signer, &outgoing.Entry)
 }

@@ -67,7 +67,8 @@ type writerState struct {
 	publicKey   entry.PublicKey
 	grants      []HeldGrant
 	rootStreams []*api.StreamState
-	fetchTime   time.Time
+	// requestTime is when the first page was requested. The state has every grant that was acknowledged by then.
+	requestTime time.Time
 	// endedGrant is why the key's newest ended grant is not live, and revokedAt the position of its
 	// revocation. Both are zero if the shard knows no such grant.
 	endedGrant *entry.Error
@@ -145,6 +146,10 @@ var requiredPermissions = map[entry.Kind]entry.Permissions{
 	entry.KindAttest:    entry.PermissionAttest,
 	entry.KindSplit:     entry.PermissionConfigure,
 	entry.KindConfigure: entry.PermissionConfigure,
+
+	entry.KindLegalHold:   entry.PermissionConfigure,
+	entry.KindRetention:   entry.PermissionConfigure | entry.PermissionErase,
+	entry.KindReleaseHold: entry.PermissionConfigure | entry.PermissionErase,
 }
 
 // checkContent returns the reason why the shard would refuse content under g, as far as the grant
@@ -284,7 +289,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
 		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, Pins: c.listPins(route.state, shard, query.publicKey),
 	}
-	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
+	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey, requestTime: time.Now()}
 	for pageIndex := range maxPageCount {
 		response, err := call(ctx, connect.NewRequest(request))
 		if err != nil {
@@ -305,7 +310,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 }
 
 func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool) {
-	if s.fetchTime = time.Now(); isFirst {
+	if isFirst {
 		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
 		s.formerGrants, s.successors = response.GetFormerGrants(), response.GetSuccessors()
 		s.revokedKey, s.inheritedCreator = response.GetRevokedKey(), response.GetInheritedCreator()
@@ -324,7 +329,7 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 			issuerKey: grant.GetIssuerKey(),
 			Grant: entry.Grant{
 				PublicKey: s.publicKey, Subject: grant.GetSubject(), Permissions: entry.Permissions(grant.GetPermissions()),
-				TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()),
+				TypePrefixes: grant.GetTypePrefixes(), ExpiresAt: grant.GetExpiry(), Depth: uint8(grant.GetDepth()), Party: grant.GetParty(),
 			},
 		})
 		added := &s.grants[len(s.grants)-1]

@@ -21,7 +21,9 @@ func (c *Client) PlanSplit(ctx context.Context, port entry.ShardName, portID ent
 	}
 	session := newSession(state.shardID, grant)
 	content = session.addHeader(content, session.firstSequence)
-	content.Sign(state.shardID, c.signer)
+	if _, err := content.TrySign(state.shardID, c.signer); err != nil {
+		return entry.PlanSplit{}, err
+	}
 	return entry.PlanSplit{Port: port, Entry: content.Encode()}, nil
 }
 

@@ -91,7 +91,7 @@ func TestProposalFileRecordsAnUnansweredAttempt(t *testing.T) {
 	f := newFixture(t, 1)
 	path := filepath.Join(t.TempDir(), "proposal.json")
 	proposal := client.Proposal{Entries: testutil.Must(f.client.Prepare(t.Context(), shard, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}))}
-	proposal.Sign(f.Country.RootSigners[0])
+	testutil.RequireNoError(t, proposal.Sign(f.Country.RootSigners[0]))
 	testutil.RequireNoError(t, client.SaveProposal(path, &proposal))
 	var attemptCount atomic.Int32
 	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {

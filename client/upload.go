@@ -186,7 +186,12 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 		entries = append(entries, outgoing)
 		u.nextSequence++
 	}
-	sent := signEntries(u.session.shardID, u.client.signer, entries)
+	sent, err := signEntries(u.session.shardID, u.client.signer, entries)
+	if err != nil {
+		// The entries stay queued without a signature.
+		u.nextSequence -= uint64(len(entries))
+		return nil, err
+	}
 	for i := range entries {
 		batch[i].content, batch[i].record.data, batch[i].record.condition = &entries[i].Entry, entries[i].Encode(), sent[i].condition
 		batch[i].record.isInCountry = u.writeShard != u.shard

@@ -21,7 +21,9 @@ func (c *Client) fenceSequence(ctx context.Context, shard entry.ShardName, conte
 	}
 	// Another session invalidates the entry's successors too.
 	filler := entry.Entry{Kind: entry.KindEvents, Grant: content.Grant, Stream: content.Stream, Sequence: content.Sequence, Session: content.Session + 1}
-	filler.Sign(state.shardID, c.signer)
+	if _, err := filler.TrySign(state.shardID, c.signer); err != nil {
+		return Result{Outcome: Unknown, Err: err}
+	}
 	result := c.confirmRefusal(ctx, shard, signedEntry{data: filler.Encode()}, false)
 	if result.Outcome != Saved {
 		if classifyRefusal(entry.GetCode(result.Err)) != refusalSequenceTaken {

@@ -173,7 +173,7 @@ func (w *Writer) Close() {
 func newPendingEntry(content entry.Entry) *pendingEntry {
 	content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events)
 	err := content.ValidateFields()
-	if err == nil && (content.HasStubs() || !content.Kind.NeedsGrant()) {
+	if err == nil && (content.HasStubs() || !content.NeedsGrant()) {
 		err = entry.Errorf(entry.CodeNotSubmittable, "a stub, a genesis or an entry that replicas derive cannot be appended")
 	}
 	if err != nil {

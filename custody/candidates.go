@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"math"
@@ -140,51 +141,81 @@ func (r *Reader) listIndexedKeys(ctx context.Context, query *Query) (indexedKeyS
 	}
 }
 
+// hashedSpelling is a spelling of key, with its hash in one shard.
+type hashedSpelling struct {
+	keyHash       entry.KeyHash
+	spelling, key string
+}
+
+func (s hashedSpelling) compareKeyHash(keyHash entry.KeyHash) int {
+	return bytes.Compare(s.keyHash[:], keyHash[:])
+}
+
 // findKeysWithEvents returns those of keys that have an event under any spelling, up to query.MinPosition.
-func (r *Reader) findKeysWithEvents(ctx context.Context, query *Query, keys []string) (found []string, err error) {
+func (r *Reader) findKeysWithEvents(ctx context.Context, query *Query, keys []string) ([]string, error) {
 	shardID, err := r.Log.GetShardID(ctx, query.Shard)
 	if err != nil {
 		return nil, err
 	}
+	rule, err := getSpellingRule(ctx, r.Log, query.Shard)
+	if err != nil {
+		return nil, err
+	}
 	var mutex sync.Mutex
+	found := map[string]bool{}
+	addKey := func(key string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		found[key] = true
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)
+	for surveyed := range slices.Chunk(keys, maxSurveyKeyCount) {
+		for part := range slices.Chunk(listHashedSpellings(shardID, rule, surveyed), proof.MaxSelectorKeys) {
+			group.Go(func() error { return r.searchSpellings(ctx, query, part, addKey) })
+		}
+	}
 	for part := range slices.Chunk(keys, proof.MaxSelectorKeys) {
-		group.Go(func() error {
-			unlisted, err := r.Log.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
-			if err != nil {
+		if rule == anySpelling {
+			group.Go(func() error {
+				unlisted, err := r.Log.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
+				for _, spelling := range unlisted {
+					addKey(epcis.NormalizeIdentifier(spelling))
+				}
 				return err
-			}
-			mutex.Lock()
-			for _, spelling := range unlisted {
-				found = append(found, epcis.NormalizeIdentifier(spelling))
-			}
-			mutex.Unlock()
-			var spellings [][]byte
-			keysByHash := map[entry.KeyHash]string{}
-			for _, key := range part {
-				for _, spelling := range epcis.ListSpellings(key) {
-					spellings, keysByHash[entry.HashKey(shardID, []byte(spelling))] = append(spellings, []byte(spelling)), key
-				}
-			}
-			for searched := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
-				for record, err := range r.Log.FindRecords(ctx, query.Shard, client.Query{Keys: searched, To: query.MinPosition}) {
-					if err != nil {
-						return err
-					}
-					mutex.Lock()
-					for index := range record.Entry.Events {
-						if keyHash := record.Entry.Events[index].KeyHash; keysByHash[keyHash] != "" {
-							found = append(found, keysByHash[keyHash])
-							delete(keysByHash, keyHash)
-						}
-					}
-					mutex.Unlock()
-				}
-			}
-			return nil
-		})
+			})
+		}
 	}
 	err = group.Wait()
-	return found, err
+	return slices.Collect(maps.Keys(found)), err
+}
+
+// listHashedSpellings returns the spellings of keys in ascending order of hash, in which neighbors share a page of a replica's index.
+func listHashedSpellings(shardID entry.Hash, rule spellingRule, keys []string) (spellings []hashedSpelling) {
+	for _, key := range keys {
+		for _, spelling := range rule.listSpellings(key) {
+			spellings = append(spellings, hashedSpelling{entry.HashKey(shardID, []byte(spelling)), spelling, key})
+		}
+	}
+	slices.SortFunc(spellings, func(a, b hashedSpelling) int { return a.compareKeyHash(b.keyHash) })
+	return spellings
+}
+
+// searchSpellings calls onEvent with the key of each event under one of spellings, which ascend by hash.
+func (r *Reader) searchSpellings(ctx context.Context, query *Query, spellings []hashedSpelling, onEvent func(key string)) error {
+	search := client.Query{To: query.MinPosition}
+	for _, hashed := range spellings {
+		search.Keys = append(search.Keys, []byte(hashed.spelling))
+	}
+	for record, err := range r.Log.FindRecords(ctx, query.Shard, search) {
+		if err != nil {
+			return err
+		}
+		for index := range record.Entry.Events {
+			if match, found := slices.BinarySearchFunc(spellings, record.Entry.Events[index].KeyHash, hashedSpelling.compareKeyHash); found {
+				onEvent(spellings[match].key)
+			}
+		}
+	}
+	return nil
 }

@@ -92,6 +92,8 @@ func (o eventOrder) isBefore(other eventOrder) bool { return compareOrders(o, ot
 // fact is one thing that an event states about its key:
 //
 //	kind:u8 value_size:u16 identity_size:u8 quantity_size:u8 stated_time:i64 address:u64 log_time:i64 identity quantity value
+//
+// A kind with changesHolder has the party of its grant in place of a quantity.
 type fact []byte
 
 const factHeaderSize = 29
@@ -107,6 +109,9 @@ func (f fact) getOrder() eventOrder {
 func (f fact) getStatedTime() int64  { return int64(binary.BigEndian.Uint64(f[5:])) }
 func (f fact) getIdentity() identity { return decodeIdentity(f[factHeaderSize:f.getQuantityOffset()]) }
 func (f fact) getQuantity() epcis.Quantity {
+	if !f.getKind().hasQuantity() {
+		return decodeQuantity(nil)
+	}
 	return decodeQuantity(f[f.getQuantityOffset():f.getValueOffset()])
 }
 func (f fact) getValue() []byte { return f[f.getValueOffset():] }
@@ -124,7 +129,7 @@ func (f fact) hasIdentity() bool { return int(f[3]) >= minIdentitySize }
 
 // getStatement returns the statement of the fact's event, without claims.
 func (f fact) getStatement() *statement {
-	return &statement{order: f.getOrder(), statedTime: f.getStatedTime(), identity: f.getIdentity()}
+	return &statement{order: f.getOrder(), statedTime: f.getStatedTime(), identity: f.getIdentity(), party: string(f.getParty())}
 }
 
 func (k factKind) startsLink() bool   { return k == aggregated || k == associated }
@@ -142,6 +147,8 @@ func (s *statement) appendFact(buffer []byte, kind factKind, value string) []byt
 	quantityStart := len(buffer)
 	if kind.hasQuantity() {
 		buffer = appendQuantity(buffer, s.quantity)
+	} else if kind.changesHolder() {
+		buffer = append(buffer, s.party...)
 	}
 	buffer[start+3], buffer[start+4] = byte(quantityStart-start-factHeaderSize), byte(len(buffer)-quantityStart)
 	return append(buffer, value...)

@@ -27,6 +27,18 @@ type cursor struct {
 // ReadHistory yields the events of every spelling of keys by log time, within the bounds of each
 // shard's query. An error ends the sequence.
 func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entry.ShardName]client.Query, keys ...string) iter.Seq2[Event, error] {
+	return mergeHistories(ctx, logClient, logClient.FindRecords, queries, keys)
+}
+
+// ReadOwnHistory is ReadHistory for the events of [client.Client.FindOwnRecords].
+func ReadOwnHistory(ctx context.Context, logClient *client.Client, queries map[entry.ShardName]client.Query, keys ...string) iter.Seq2[Event, error] {
+	return mergeHistories(ctx, logClient, logClient.FindOwnRecords, queries, keys)
+}
+
+// recordFinder searches one shard.
+type recordFinder func(context.Context, entry.ShardName, client.Query) iter.Seq2[client.Record, error]
+
+func mergeHistories(ctx context.Context, logClient *client.Client, findRecords recordFinder, queries map[entry.ShardName]client.Query, keys []string) iter.Seq2[Event, error] {
 	var spellings []string
 	for _, key := range keys {
 		spellings = append(spellings, epcis.ListSpellings(key)...)
@@ -51,7 +63,7 @@ func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entr
 		for shard, query := range queries {
 			for _, spelling := range spellings {
 				query.Key, query.ExactSpelling = []byte(spelling), true
-				getNext, stop := iter.Pull2(readEvents(ctx, logClient, shard, query))
+				getNext, stop := iter.Pull2(readEvents(ctx, logClient, findRecords, shard, query))
 				defer stop()
 				if !advance(getNext) {
 					return
@@ -67,7 +79,7 @@ func ReadHistory(ctx context.Context, logClient *client.Client, queries map[entr
 	}
 }
 
-func readEvents(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) iter.Seq2[Event, error] {
+func readEvents(ctx context.Context, logClient *client.Client, findRecords recordFinder, shard entry.ShardName, query client.Query) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		shardID, err := logClient.GetShardID(ctx, shard)
 		if err != nil {
@@ -76,7 +88,7 @@ func readEvents(ctx context.Context, logClient *client.Client, shard entry.Shard
 		}
 		var grants client.GrantCache
 		keyHash := entry.HashKey(shardID, query.Key)
-		for record, err := range grants.DescribeRecords(ctx, logClient, shard, logClient.FindRecords(ctx, shard, query)) {
+		for record, err := range grants.DescribeRecords(ctx, logClient, shard, findRecords(ctx, shard, query)) {
 			if err != nil {
 				yield(Event{}, err)
 				return

@@ -25,6 +25,8 @@ const (
 	anyHolderTerm = "e"
 	// withdrawalTerm lists the rows with an error declaration, which does not keep the withdrawn holder.
 	withdrawalTerm = "w"
+	// openHoldTerm lists the rows with an open hold.
+	openHoldTerm = "o"
 )
 
 // index lists each row under its own holder and under its past and present parents. A parent is
@@ -40,6 +42,7 @@ type index struct {
 	joins   joinMemberships
 	cache   historyCache
 	undo    undoLog
+	watches watchSet
 
 	// scanMutex guards scans, which concurrent readers change.
 	scanMutex sync.Mutex
@@ -118,7 +121,7 @@ func (l *termList) loadTerms(row *state) {
 			l.addTerm(parentPrefix, f.getValue())
 		case f.getKind() == handOver && needsHolder:
 			l.addTerm(holderPrefix, f.getValue())
-			needsHolder = row.mayBeParent || hasEvicted || row.facts.hasLooseMatch(f)
+			needsHolder = row.mayBeParent || hasEvicted || len(f.getParty()) != 0 || row.facts.hasLooseMatch(f)
 		case f.getKind() == handOver:
 			l.addTerm(formerHolderPrefix, f.getValue())
 		case f.getKind() == evictedHolders:
@@ -165,12 +168,18 @@ func (i *index) normalizeKey(key string) string {
 }
 
 func (i *index) OnChange(change view.Change) {
+	if !i.watches.isEmpty() {
+		i.watches.notifyRow(rowPrefix, &change)
+	}
 	if i.undo.recordChange(change); len(change.OldState) == 0 {
 		i.joins.recordCreation(change.KeyHash)
 	}
 	// reduceEvent wrote the states, so they decode.
 	oldState, _ := decodeState(change.OldState)
 	newState, _ := decodeState(change.NewState)
+	if hasHold := len(newState.holds) != 0; hasHold != (len(oldState.holds) != 0) {
+		i.updateHoldTerm(change.KeyHash, hasHold)
+	}
 	// A row whose events are all erased has no key.
 	hadKey, hasKey, history := oldState.eventCount != 0, newState.eventCount != 0, i.history.Load()
 	if !hadKey && len(oldState.holds) != 0 {
@@ -200,6 +209,9 @@ func (i *index) OnChange(change view.Change) {
 		i.notifyUnlinked(normalizedKey)
 	}
 	addsParent := i.updateTerms(change.KeyHash, &oldState, &newState)
+	if !i.watches.isEmpty() {
+		i.watches.notifyFacts(&change, i.newTerms.terms)
+	}
 	if hadKey != hasKey || addsParent {
 		i.joins.recordChange(change.Key, hadKey && !hasKey, oldState.facts)
 	}
@@ -254,6 +266,9 @@ func (l factList) hasLinkTo(parent []byte) bool {
 
 // OnErase implements view.ErasureObserver.
 func (i *index) OnErase(keyHash entry.KeyHash) {
+	if !i.watches.isEmpty() {
+		i.watches.notifyTerm(keyHashPrefix, keyHash[:])
+	}
 	i.cache.recordErasure(keyHash)
 	i.undo.recordErasure(keyHash)
 	i.joins.recordErasure(keyHash)

@@ -26,6 +26,13 @@ func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View, links []stri
 	return s.searchKeylessHolds(ctx, v, links, references)
 }
 
+// isKeylessCopy reports whether hold is from addKeylessHolds, and holds also has it under its spelling, because the query named that.
+func isKeylessCopy(hold Hold, holds []Hold) bool {
+	return slices.ContainsFunc(holds, func(other Hold) bool {
+		return other.Shard == hold.Shard && other.Position == hold.Position && other.Name == hold.Name && isUnlistedSpelling(other.Key) && epcis.NormalizeIdentifier(other.Key) == hold.Key
+	})
+}
+
 // searchKeylessHolds bisects links, since few have any posting or reference.
 func (s *rowSet) searchKeylessHolds(ctx context.Context, v *view.View, links []string, references map[string][]entry.Target) error {
 	var positions []uint64

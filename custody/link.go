@@ -159,6 +159,8 @@ type factSeries struct {
 	facts []fact
 	// eviction is the result of findEvictionOrder.
 	eviction eventOrder
+	// isInRowWithParty is the row's hasParty. Only a cached series of hand-overs has it.
+	isInRowWithParty bool
 }
 
 func newFactSeries(facts factList, kind factKind) factSeries {

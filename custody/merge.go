@@ -25,6 +25,8 @@ type Merger struct {
 	loadedKeys map[string]bool
 	// followsQuantities also loads the parents that have some of a class. Only its holds depend on them.
 	followsQuantities bool
+	// omitsSelfAssigned is Reader.OmitsSelfAssigned.
+	omitsSelfAssigned bool
 	// relatedKeys are the parents and children of the rows added since the last read.
 	relatedKeys []string
 	// incompleteKeys collects resolver.incompleteKeys for CompleteAnswers.
@@ -268,13 +270,19 @@ func (m *Merger) GetShipment(key string) *Shipment {
 	}
 	r, key := &m.resolver, epcis.NormalizeIdentifier(key)
 	r.rows, r.incompleteKeys, r.keyErasures, r.followsQuantities = m, nil, m.keyErasures, m.followsQuantities
+	r.omitsSelfAssigned = m.omitsSelfAssigned
 	shipment := r.buildShipment(key, &row.state)
 	m.addLinkedRows(r.linkedRows)
 	if !isLive {
 		// Erasure has removed the key from memory, so no list of holdings can have it.
 		shipment.Holder, shipment.HolderTime = "", time.Time{}
 	}
-	for _, ancestor := range r.listAncestry(key) {
+	ancestry := r.listAncestry(key)
+	if m.omitsSelfAssigned {
+		count := r.countDisclosedAncestors(ancestry, shipment.Holder)
+		ancestry, shipment.OmitsContainerHolds = ancestry[:count], count < len(ancestry)
+	}
+	for _, ancestor := range ancestry {
 		shipment.Holds = append(shipment.Holds, m.findRow(ancestor).openHolds...)
 	}
 	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)
@@ -285,7 +293,7 @@ func (m *Merger) GetShipment(key string) *Shipment {
 // FindHeldKeys maps the Shipment.Key of each loaded shipment that party holds to its HolderTime.
 func (m *Merger) FindHeldKeys(party string) map[string]time.Time {
 	party, holderTimes := epcis.NormalizeIdentifier(party), map[string]time.Time{}
-	r := &resolver{rows: m, keyErasures: m.keyErasures}
+	r := &resolver{rows: m, keyErasures: m.keyErasures, omitsSelfAssigned: m.omitsSelfAssigned}
 	for key, row := range m.shipments {
 		if !row.isInMemory {
 			continue

@@ -22,27 +22,19 @@ func (c portCutoff) coversHold(hold Hold) bool {
 }
 
 // findPortCutoffs returns the cutoff of each port of bounds whose releases can lift hold.
-func findPortCutoffs(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (map[entry.ShardName]portCutoff, error) {
-	registry, err := logClient.GetCachedRegistry(ctx, hold.Shard.GetCountry())
-	if err != nil {
-		return nil, err
-	}
-	log, err := logClient.GetRegistryLog(ctx, hold.Shard.GetCountry())
-	if err != nil {
-		return nil, err
-	}
-	getSplits := sync.OnceValues(func() (countrySplits, error) { return fetchSplits(ctx, logClient, hold.Shard, bounds[hold.Shard]) })
+func findPortCutoffs(ctx context.Context, log holdLog, registry *client.Registry, registryRecords []entry.Record, bounds map[entry.ShardName]client.Query, hold Hold) (map[entry.ShardName]portCutoff, error) {
+	getSplits := sync.OnceValues(func() (countrySplits, error) { return log.fetchSplits(ctx, hold.Shard, bounds[hold.Shard]) })
 	cutoffs := map[entry.ShardName]portCutoff{}
 	for shard := range bounds {
 		if predecessor, found := registry.FindPredecessor(shard); !found || predecessor != hold.Shard {
 			continue
 		}
 		port, _ := registry.GetShard(shard)
-		cutoff := portCutoff{position: math.MaxUint64, timestamp: log.Records[port.CreatedAt-1].Timestamp}
+		cutoff := portCutoff{position: math.MaxUint64, timestamp: registryRecords[port.CreatedAt-1].Timestamp}
 		if port.Inherits {
 			splits, err := getSplits()
 			if cutoff.timestamp = math.MaxInt64; err == nil {
-				cutoff.position, err = splits.findCutoffPosition(ctx, logClient, shard, port.ID)
+				cutoff.position, err = splits.findCutoffPosition(ctx, log, shard, port.ID)
 			}
 			if err != nil {
 				return nil, err
@@ -70,28 +62,17 @@ type countrySplits struct {
 	epochs    []*entry.Epoch
 }
 
-func fetchSplits(ctx context.Context, logClient *client.Client, shard entry.ShardName, bound client.Query) (countrySplits, error) {
-	if bound.To == 0 {
-		head, err := logClient.GetConfirmedHead(ctx, shard, 0)
-		if err != nil {
-			return countrySplits{}, err
-		}
-		bound.To = head.Size
-	}
-	splits := countrySplits{size: bound.To, positions: map[entry.Hash]uint64{}}
-	for _, kind := range []entry.Kind{entry.KindSplit, entry.KindEpoch} {
-		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
-			if err != nil {
-				return splits, err
-			}
-			if kind == entry.KindSplit {
-				splits.positions[record.Entry.Split.PortID] = record.Position
-			} else {
-				splits.epochs = append(splits.epochs, record.Entry.Epoch)
-			}
+// newCountrySplits describes the prefix of that size from its splits and epochs, each kind in ascending order.
+func newCountrySplits(size uint64, records []client.Record) countrySplits {
+	splits := countrySplits{size: size, positions: map[entry.Hash]uint64{}}
+	for _, record := range records {
+		if record.Entry.Kind == entry.KindSplit {
+			splits.positions[record.Entry.Split.PortID] = record.Position
+		} else {
+			splits.epochs = append(splits.epochs, record.Entry.Epoch)
 		}
 	}
-	return splits, nil
+	return splits
 }
 
 // findKeptSize returns the number of leading records that precede every recovery after the epoch with epochNumber.
@@ -105,7 +86,7 @@ func (s countrySplits) findKeptSize(epochNumber uint64) uint64 {
 }
 
 // findCutoffPosition returns the position of the split from which port inherited, or the size that a later recovery kept, if that is less.
-func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client.Client, port entry.ShardName, portID entry.Hash) (uint64, error) {
+func (s countrySplits) findCutoffPosition(ctx context.Context, log holdLog, port entry.ShardName, portID entry.Hash) (uint64, error) {
 	position, found := s.positions[portID]
 	if !found {
 		position = s.size // The split follows the prefix, unless a recovery has lost it.
@@ -114,29 +95,9 @@ func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client
 		return position, nil
 	}
 	// A split after a recovery may repeat a lost one.
-	end, err := fetchImportEnd(ctx, logClient, port)
+	end, err := log.fetchImportEnd(ctx, port)
 	if err != nil {
 		return 0, err
 	}
 	return min(end.SplitPosition, s.findKeptSize(end.EpochNumber)), nil
-}
-
-// fetchImportEnd returns the last inherit entry of port, which is open.
-func fetchImportEnd(ctx context.Context, logClient *client.Client, port entry.ShardName) (*entry.InheritEnd, error) {
-	var lastPosition uint64 = entry.GenesisPosition
-	for list, err := range logClient.FindPositions(ctx, port, client.Query{Kind: entry.KindInherit}) {
-		if err != nil {
-			return nil, err
-		} else if len(list.Positions) > 0 {
-			lastPosition = list.Positions[len(list.Positions)-1]
-		}
-	}
-	record, err := logClient.GetRecord(ctx, port, lastPosition)
-	if err != nil {
-		return nil, err
-	}
-	if inherit := record.Entry.Inherit; inherit != nil && inherit.End != nil {
-		return inherit.End, nil
-	}
-	return nil, entry.Errorf(entry.CodeInvalidInheritance, "the inherit entries of port %s have no end", port)
 }

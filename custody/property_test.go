@@ -299,7 +299,8 @@ func (m *custodyMachine) startViews(t *rapid.T) {
 		testutil.RequireNoError(t, earlier.Close())
 	}
 	m.views = m.views[:1]
-	m.openView(t, m.Source, view.Options{IgnoreSnapshots: true})
+	// A MaxReplayLength of 1 makes the replay parallel.
+	m.openView(t, m.Source, view.Options{IgnoreSnapshots: true, MaxReplayLength: m.Log.GetPosition() % 2})
 	var source viewsource.Source = m.Source
 	if m.Log.GetPosition()%2 == 0 {
 		source = statePartSource{source}

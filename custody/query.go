@@ -21,10 +21,14 @@ type Shipment struct {
 	// Holder is empty if it is unknown. HolderTime is the event time of its hand-over, or zero.
 	Holder     string
 	HolderTime time.Time
+	// Claims are the latest MaxFactCount that follow that hand-over in the log.
+	Claims []Claim
 	// Holds are the open holds on the shipment and on the containers around it.
 	// IsOnCustomsHold reports that there is one.
 	Holds           []Hold
 	IsOnCustomsHold bool
+	// OmitsContainerHolds reports that Reader.OmitsSelfAssigned has left out a container, whether or not it has a hold.
+	OmitsContainerHolds bool
 	// Container is the key that the shipment is packed into, or else associated with, if any.
 	// ContainerTime is the event time of the latest packing or unpacking, or zero.
 	Container     string

@@ -36,9 +36,16 @@ type Reader struct {
 	Predecessors []entry.ShardName
 	// RequiresCurrentRows makes GetShipment and ListHoldings answer for each key from rows that were current at one instant.
 	RequiresCurrentRows bool
+	// OmitsSelfAssigned names no holder for a shipment that a party has given to itself, and omits the holds of
+	// containers that a party has packed it into without holding them. Set it to decide what that party may read.
+	OmitsSelfAssigned bool
 
+	// provedLog replaces Log for a journey's proof.
+	provedLog holdLog
 	// answerRows is the latest result of readPredecessorsLast.
 	answerRows []StoredRows
+	// onAnswer, if set, receives the Merger of each answer.
+	onAnswer func(*Merger)
 }
 
 // queryShards returns the result of read for each shard.
@@ -178,6 +185,9 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) 
 
 // completeAnswers calls answer, which queries merger, until no history can change its results.
 func (r *Reader) completeAnswers(ctx context.Context, merger *Merger, listsChildren bool, answer func()) error {
+	if merger.omitsSelfAssigned = r.OmitsSelfAssigned; r.onAnswer != nil {
+		r.onAnswer(merger)
+	}
 	for {
 		err := merger.CompleteAnswers(answer, func(keys []string, hasAllFacts bool) ([]StoredRows, error) {
 			return r.readRows(ctx, keys, listsChildren, hasAllFacts)
@@ -225,7 +235,10 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 	if err != nil || shipment == nil {
 		return nil, err
 	}
-	if r.Log == nil {
+	log := r.provedLog
+	if r.Log != nil {
+		log = replicaLog{r.Log}
+	} else if log == nil {
 		return shipment, nil
 	}
 	queries := map[entry.ShardName]client.Query{}
@@ -234,11 +247,11 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 	}
 	var open []Hold
 	for _, hold := range shipment.Holds {
-		resolved, isOpen, err := resolveHold(ctx, r.Log, queries, hold, merger.hasAllReleases(hold))
+		resolved, isOpen, err := resolveHold(ctx, log, queries, hold, merger.hasAllReleases(hold))
 		if err != nil {
 			return nil, err
 		}
-		if isOpen {
+		if isOpen && !isKeylessCopy(hold, shipment.Holds) {
 			open = append(open, resolved)
 		}
 	}
@@ -249,7 +262,7 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 // ListHoldings returns the keys after afterKey that party holds. A maxCount of 0 selects all.
 func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCount int) (Holdings, error) {
 	r.unpinPositions()
-	if len(r.Queries) == 1 {
+	if len(r.Queries) == 1 && !r.OmitsSelfAssigned && r.onAnswer == nil {
 		if holdings, hasLaterPage, err := r.listShardKeys(ctx, &r.Queries[0], PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount}); !hasLaterPage {
 			return holdings, err
 		}

@@ -14,7 +14,7 @@ import (
 // other spellings, and of a port that was split from its shard after the hold. It reads the log, because such a row expires.
 // If the hold was opened again after such a release, the result describes that entry.
 func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (resolved Hold, isOpen bool, err error) {
-	return resolveHold(ctx, logClient, bounds, hold, false)
+	return resolveHold(ctx, replicaLog{logClient}, bounds, hold, false)
 }
 
 // hasAllReleases reports whether the loaded rows show that no other spelling has an event in the shard of hold.
@@ -24,8 +24,12 @@ func (m *Merger) hasAllReleases(hold Hold) bool {
 }
 
 // resolveHold is ResolveHold, given the result of Merger.hasAllReleases.
-func resolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold, hasAllReleases bool) (resolved Hold, isOpen bool, err error) {
-	cutoffs, err := findPortCutoffs(ctx, logClient, bounds, hold)
+func resolveHold(ctx context.Context, log holdLog, bounds map[entry.ShardName]client.Query, hold Hold, hasAllReleases bool) (resolved Hold, isOpen bool, err error) {
+	registry, registryLog, err := log.getRegistry(ctx, hold.Shard)
+	if err != nil {
+		return hold, true, err
+	}
+	cutoffs, err := findPortCutoffs(ctx, log, registry, registryLog.Records, bounds, hold)
 	if err != nil {
 		return hold, true, err
 	}
@@ -34,23 +38,20 @@ func resolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 	if len(cutoffs) == 0 && hasAllReleases {
 		return hold, true, nil
 	} else if len(cutoffs) == 0 {
-		if found, err := hasEntriesOfOtherSpellings(ctx, logClient, holdQuery, hold); err != nil || !found {
+		if found, err := log.mayHaveOtherSpellings(ctx, holdQuery, hold); err != nil || !found {
 			return hold, true, err
 		}
 	}
-	shardID, err := logClient.GetShardID(ctx, hold.Shard)
-	if err != nil {
-		return hold, true, err
-	}
+	definition, _ := registry.GetShard(hold.Shard)
 	queries := map[entry.ShardName]client.Query{}
 	for shard := range cutoffs {
 		queries[shard] = bounds[shard]
 	}
 	queries[hold.Shard] = holdQuery
 	// openings are the entries that opened the hold since its shard's last release.
-	keyHash, openings := entry.HashKey(shardID, []byte(hold.Key)), []Hold{hold}
+	keyHash, openings := entry.HashKey(definition.ID, []byte(hold.Key)), []Hold{hold}
 	releasedCutoffs := map[entry.ShardName]portCutoff{}
-	for event, err := range ReadHistory(ctx, logClient, queries, hold.Key) {
+	for event, err := range log.readHistory(ctx, queries, hold.Key) {
 		if err != nil {
 			return hold, true, err
 		}
@@ -76,20 +77,4 @@ func resolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 		return hold, false, nil
 	}
 	return openings[0], true, nil
-}
-
-// hasEntriesOfOtherSpellings searches hold.Shard within the bounds of query. It reads no record, since those may be evicted.
-func hasEntriesOfOtherSpellings(ctx context.Context, logClient *client.Client, query client.Query, hold Hold) (bool, error) {
-	for _, spelling := range epcis.ListSpellings(hold.Key)[1:] {
-		query.Keys = append(query.Keys, []byte(spelling))
-	}
-	if len(query.Keys) == 0 {
-		return false, nil
-	}
-	for list, err := range logClient.FindPositions(ctx, hold.Shard, query) {
-		if err != nil || len(list.Positions) != 0 {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

@@ -32,6 +32,13 @@ type resolver struct {
 	effectiveStates map[*state]*state
 	// followsQuantities adds the parents that have some of a class to its ancestry.
 	followsQuantities bool
+	// omitsSelfAssigned makes a holder unknown whose own event gave it the shipment.
+	omitsSelfAssigned bool
+	// isReplay reports that rows is a claimReplay, whose states have only facts that count.
+	isReplay bool
+	// dependsOnParty and claims describe the last findPossession.
+	dependsOnParty bool
+	claims         []fact
 }
 
 // getEffectiveState returns stored with the result of applyLooseMatches.
@@ -39,7 +46,7 @@ func (r *resolver) getEffectiveState(stored *state) *state {
 	if effective, found := r.effectiveStates[stored]; found {
 		return effective
 	}
-	if !stored.facts.mayHaveLooseMatch() {
+	if r.isReplay || !stored.facts.mayHaveLooseMatch() {
 		return stored
 	}
 	effective := new(*stored)
@@ -108,6 +115,7 @@ func (r *resolver) getSeries(row *state, kind factKind) factSeries {
 			r.series = map[seriesKey]factSeries{}
 		}
 		series = newFactSeries(row.facts, kind)
+		series.isInRowWithParty = kind == handOver && row.facts.hasParty()
 		r.series[seriesKey{row, kind}] = series
 	}
 	return series
@@ -139,12 +147,16 @@ func (s *state) findOwnPossession(limit eventOrder) possession {
 // the links that lead to it. The holder is unknown if it depends on whether an erased event ended a link.
 func (r *resolver) findPossession(key string, shipment *state) possession {
 	r.linkedRows, shipment = nil, r.getEffectiveState(shipment)
+	r.dependsOnParty, r.claims = shipment.facts.hasParty(), nil
 	latest, hasUncertainLink := r.searchHandOvers(key, shipment, false)
 	// The result is monotonic in each link's end, so the two extremes bound all other cases.
 	if hasUncertainLink {
 		if earliest, _ := r.searchHandOvers(key, shipment, true); earliest.order != latest.order {
 			latest.holder = nil
 		}
+	}
+	if r.dependsOnParty && !r.isReplay {
+		return r.replayClaims(key, shipment)
 	}
 	if len(latest.holder) == 0 || latest.order == shipment.findOwnPossession(maxOrder).order {
 		r.linkedRows = nil
@@ -177,6 +189,7 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 			gaps = append(gaps, gap)
 		}
 		for _, l := range links {
+			r.dependsOnParty = r.dependsOnParty || r.getSeries(l.parent, handOver).isInRowWithParty
 			hasUncertainLink = hasUncertainLink || l.isEndUncertain || l.isUncertain
 			if l.isEndUncertain && endsUncertainLinks {
 				l.end = l.start
@@ -246,6 +259,7 @@ func (r *resolver) buildShipment(key string, own *state) *Shipment {
 	if latest := r.findPossession(key, own); len(latest.holder) != 0 {
 		shipment.Holder, shipment.HolderTime = string(latest.holder), convertTime(latest.order.time)
 	}
+	shipment.Claims = r.listClaims()
 	links, _ := r.listLinks(key, r.getEffectiveState(own))
 	for _, l := range links {
 		change := l.end

@@ -50,6 +50,9 @@ type Source interface {
 // viewSource is the Source of a view in this process.
 type viewSource struct{ view *view.View }
 
+// NewViewSource returns the Source of v.
+func NewViewSource(v *view.View) Source { return viewSource{v} }
+
 func (s viewSource) ReadRows(ctx context.Context, query *Query, keys []string, listsChildren, hasAllFacts bool) (StoredRows, error) {
 	result := StoredRows{Shard: query.Shard}
 	for part := range slices.Chunk(keys, rowsPerStep) {

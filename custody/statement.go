@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ type statement struct {
 	withdrawnDetail epcis.ListDetail
 	// quantity belongs to the claim whose kind has one.
 	quantity epcis.Quantity
+	// party is that of the event's grant, normalized.
+	party string
 	// isParent reports that the event names the key as a parent, or is erased and may have.
 	isParent bool
 	// An event can both hand over and change a relation.
@@ -90,7 +93,18 @@ func parseStatement(event *view.Event) (s statement) {
 			}
 		}
 	}
+	if event.Party != "" {
+		s.setParty(event.Party)
+	}
 	return s
+}
+
+// setParty also separates the event's identity from those of other signers, which could otherwise withdraw it or preempt it with a copy.
+func (s *statement) setParty(party string) {
+	party = epcis.NormalizeIdentifier(party)
+	if s.party = party[:min(len(party), math.MaxUint8)]; !s.identity.isZero() {
+		s.identity.Exact, s.identity.Loose = s.identity.Exact.Extend("party", party), s.identity.Loose.Extend("party", party)
+	}
 }
 
 // parseHolder returns the members holder, normalized, and eventTime of a payload that has a holder.

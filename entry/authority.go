@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
@@ -24,6 +25,8 @@ type Grant struct {
 	ExpiresAt int64 `json:"expires_at,omitempty"`
 	// Depth is the number of further delegation levels that may follow this grant.
 	Depth uint8 `json:"depth"`
+	// Party, unless empty, is the party for which the holder acts. Every descendant has the same.
+	Party string `json:"party,omitempty"`
 }
 
 // AllowsType reports whether eventType matches the grant's type prefixes.
@@ -54,8 +57,11 @@ func (g *Grant) CanDelegate() bool { return g.Permissions.Contains(PermissionGra
 // CheckWithin returns CodeGrantTooWide if g allows anything that limit does not: a permission, an
 // event type, a later expiry or a greater depth.
 func (g *Grant) CheckWithin(limit *Grant) *Error {
+	if err := g.checkPartyWithin(limit); err != nil {
+		return err
+	}
 	switch {
-	case !limit.Permissions.Contains(g.Permissions):
+	case !limit.Permissions.AddImplied().Contains(g.Permissions):
 		return Errorf(CodeGrantTooWide, "permissions %s exceed the issuer's %s", g.Permissions, limit.Permissions)
 	case limit.ExpiresAt != 0 && (g.ExpiresAt == 0 || g.ExpiresAt > limit.ExpiresAt):
 		return Errorf(CodeGrantTooWide, "grant must expire no later than the issuer's, at %s", FormatTimestamp(limit.ExpiresAt))
@@ -71,25 +77,24 @@ func (g *Grant) CheckWithin(limit *Grant) *Error {
 
 func (g *Grant) appendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(buffer, g.PublicKey[:]...), g.Subject)
-	buffer = codec.AppendList(append(buffer, byte(g.Permissions)), g.TypePrefixes, codec.AppendBytes)
+	buffer = codec.AppendList(g.appendPartyAndPermissions(buffer), g.TypePrefixes, codec.AppendBytes)
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(g.ExpiresAt)), g.Depth)
 }
 
 func readGrant(reader *codec.Reader) Grant {
-	return Grant{
-		PublicKey:    readPublicKey(reader),
-		Subject:      reader.ReadString(),
-		Permissions:  Permissions(reader.ReadUint8()),
-		TypePrefixes: codec.ReadList(reader, MaxTypePrefixes, (*codec.Reader).ReadString),
-		ExpiresAt:    reader.ReadInt64(),
-		Depth:        reader.ReadUint8(),
-	}
+	g := Grant{PublicKey: readPublicKey(reader), Subject: reader.ReadString()}
+	g.readPartyAndPermissions(reader)
+	g.TypePrefixes = codec.ReadList(reader, MaxTypePrefixes, (*codec.Reader).ReadString)
+	g.ExpiresAt, g.Depth = reader.ReadInt64(), reader.ReadUint8()
+	return g
 }
 
 func (g *Grant) validate() error {
 	switch {
-	case g.Permissions == 0 || !AllPermissions.Contains(g.Permissions):
-		return newMalformedError("permissions %#x are not a non-empty subset of %s", uint8(g.Permissions), AllPermissions)
+	case g.Permissions == 0 || !KnownPermissions.Contains(g.Permissions):
+		return newMalformedError("permissions %#x are not a non-empty subset of %s", uint8(g.Permissions), KnownPermissions)
+	case len(g.Party) > MaxPartyBytes || !utf8.ValidString(g.Party):
+		return validateText("party", g.Party, MaxPartyBytes)
 	case g.ExpiresAt < 0:
 		return newMalformedError("expiry %d is negative", g.ExpiresAt)
 	case g.Depth > MaxDepth:
@@ -171,7 +176,9 @@ func BuildGenesis(genesis Genesis, creator *Signer) (data []byte, shardID Hash, 
 	if err := built.ValidateFields(); err != nil {
 		return nil, Hash{}, err
 	}
-	built.Sign(Hash{}, creator)
+	if _, err := built.TrySign(Hash{}, creator); err != nil {
+		return nil, Hash{}, err
+	}
 	data = built.Encode()
 	return data, ComputeShardID(data), nil
 }

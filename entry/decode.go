@@ -95,10 +95,18 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 	case KindTrackKeys:
 	case KindBackfill:
 		e.Backfill = readBackfill(&reader)
+	case KindLegalHold:
+		e.LegalHold = ReadLegalHold(&reader, MaxHeldKeys)
+	case KindReleaseHold:
+		e.ReleaseHold = &ReleaseHold{ID: readHash(&reader)}
 	case KindRotate:
 		e.Rotate = readRotate(&reader)
 	case KindTombstone:
-		e.Tombstone = &Tombstone{Targets: codec.ReadList(&reader, MaxTargets, readTarget)}
+		e.Tombstone = readTombstone(&reader)
+	case KindRetention:
+		e.Retention = readRetention(&reader)
+	case KindCutoff:
+		e.Cutoff = readCutoff(&reader)
 	case KindAttest:
 		e.Attest = readAttest(&reader)
 	case KindEpoch:

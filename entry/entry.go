@@ -1,5 +1,5 @@
 // Package entry defines the signed entries of a shard: their canonical encoding, hashes and
-// signatures, and the error codes of the whole system. It performs no I/O. docs/format.md is the
+// signatures, and the error codes of the whole system. It performs no I/O. docs/reference/format.md is the
 // specification.
 package entry
 
@@ -62,6 +62,7 @@ var kindNames = [...]string{
 	KindRevokeKey: "revoke_key", KindReinstate: "reinstate", KindTrackKeys: "track_keys",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
 	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch", KindBackfill: "backfill",
+	KindLegalHold: "legal_hold", KindReleaseHold: "release_hold", KindRetention: "retention", KindCutoff: "cutoff",
 }
 
 // String returns the kind's name. The zero Kind, that of an undecodable entry, is "malformed".
@@ -77,7 +78,7 @@ func (k Kind) String() string {
 
 // IsDerived reports whether replicas derive entries of the kind, which nobody signs or submits.
 func (k Kind) IsDerived() bool {
-	return k == KindCheckpoint || k == KindInherit || k == KindEpoch || k == KindBackfill
+	return k == KindCheckpoint || k == KindInherit || k == KindEpoch || k == KindBackfill || k == KindCutoff
 }
 
 // NeedsGrant reports whether a grant, or the root keys, must authorize entries of the kind.
@@ -120,10 +121,21 @@ type Entry struct {
 	Reinstate  *Reinstate
 	Backfill   *Backfill
 
+	LegalHold   *LegalHold
+	ReleaseHold *ReleaseHold
+	Retention   *Retention
+	Cutoff      *Cutoff
+
 	// Signatures are in ascending order of key: none on a derived kind, one or more under
 	// RootGrant, and otherwise exactly one.
 	Signatures []Signature
 }
+
+// IsDerived is Kind.IsDerived, and also true of a retention tombstone.
+func (e *Entry) IsDerived() bool { return e.Kind.IsDerived() || e.IsRetentionTombstone() }
+
+// NeedsGrant is Kind.NeedsGrant, but false for a retention tombstone.
+func (e *Entry) NeedsGrant() bool { return e.Kind.NeedsGrant() && !e.IsRetentionTombstone() }
 
 // Event is one event of an events entry. Its body (Salt, Key, Payload) is erasable; an event
 // without its body is a stub.
@@ -198,6 +210,14 @@ func (e *Entry) getFields() fields {
 		return e.Reinstate
 	case e.Kind == KindBackfill && e.Backfill != nil:
 		return e.Backfill
+	case e.Kind == KindLegalHold && e.LegalHold != nil:
+		return e.LegalHold
+	case e.Kind == KindReleaseHold && e.ReleaseHold != nil:
+		return e.ReleaseHold
+	case e.Kind == KindRetention && e.Retention != nil:
+		return e.Retention
+	case e.Kind == KindCutoff && e.Cutoff != nil:
+		return e.Cutoff
 	case e.Kind == KindTrackKeys:
 		return emptyFields{}
 	}

@@ -10,6 +10,8 @@ import (
 // Tombstone authorizes the erasure of earlier events. A target that matches nothing has no effect.
 type Tombstone struct {
 	Targets []Target `json:"targets"`
+	// PreviousPosition is 0 in a signed tombstone. In a retention tombstone it is as in a Cutoff.
+	PreviousPosition uint64 `json:"previous_retention_position,omitempty"`
 	// Condition, if not nil, is sent beside the entry. It is neither encoded, signed nor stored.
 	Condition *ErasureCondition `json:"-"`
 }
@@ -58,10 +60,25 @@ func (t *Tombstone) Covers(tombstonePosition, eventPosition uint64, index int, k
 }
 
 func (t *Tombstone) appendEncoding(buffer []byte) []byte {
+	if t.PreviousPosition != 0 {
+		buffer = binary.AppendUvarint(append(buffer, 0), t.PreviousPosition)
+	}
 	return codec.AppendList(buffer, t.Targets, func(buffer []byte, target Target) []byte {
 		buffer = binary.AppendUvarint(append(buffer, target.KeyHash[:]...), target.Position)
 		return binary.BigEndian.AppendUint16(buffer, uint16(target.Index))
 	})
+}
+
+// readTombstone takes an empty list of targets as the marker of a retention tombstone.
+func readTombstone(reader *codec.Reader) *Tombstone {
+	tombstone := &Tombstone{Targets: codec.ReadList(reader, MaxTargets, readTarget)}
+	if len(tombstone.Targets) == 0 {
+		if tombstone.PreviousPosition = reader.ReadUvarint(); tombstone.PreviousPosition == 0 {
+			reader.Fail("retention tombstone has previous position 0")
+		}
+		tombstone.Targets = codec.ReadList(reader, MaxTargets, readTarget)
+	}
+	return tombstone
 }
 
 func readTarget(reader *codec.Reader) (target Target) {

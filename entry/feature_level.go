@@ -34,6 +34,9 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 
 // GetFeatureLevel returns the lowest level at which nodes admit the entry's kind and its registry changes.
 func (e *Entry) GetFeatureLevel() FeatureLevel {
+	if e.Kind == KindGrant {
+		return e.NewGrant.getFeatureLevel()
+	}
 	if e.Kind == KindConfigure {
 		for _, change := range e.Configure.Changes {
 			if changeType := change.appendEncoding(nil)[0]; changeType > changeSetFeatureLevel || createsInheritingPort(change) {

@@ -16,6 +16,7 @@ const (
 	tagGenesis   = "CL1G"
 	tagKey       = "CL1K"
 	tagMalformed = "CL1M"
+	tagHold      = "CL1H"
 	tagState     = "CL1S"
 )
 

@@ -16,11 +16,17 @@ const (
 	PermissionErase                             // append tombstones
 	PermissionAttest                            // attest snapshots
 	PermissionConfigure                         // change the registry and operate the shard
+	PermissionReadOwn                           // read the events of the grant, its renewals and their descendants
 
+	// AllPermissions omits PermissionReadOwn, which PermissionRead includes.
 	AllPermissions = PermissionConfigure<<1 - 1
+	// KnownPermissions has every permission that a grant can name.
+	KnownPermissions = AllPermissions | PermissionReadOwn
+	// ReadPermissions are those that authorize no entry.
+	ReadPermissions = PermissionRead | PermissionReadOwn
 )
 
-var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure"}
+var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure", "read-own"}
 
 // ParsePermissions parses a comma-separated list such as "append,read".
 func ParsePermissions(text string) (Permissions, error) {
@@ -28,7 +34,7 @@ func ParsePermissions(text string) (Permissions, error) {
 	for name := range strings.SplitSeq(text, ",") {
 		bit := slices.Index(permissionNames, strings.TrimSpace(name))
 		if bit < 0 {
-			return 0, Errorf(CodeInvalidArgument, "permission %.80q is not one of %s", name, AllPermissions)
+			return 0, Errorf(CodeInvalidArgument, "permission %.80q is not one of %s", name, KnownPermissions)
 		}
 		permissions |= 1 << bit
 	}
@@ -37,6 +43,17 @@ func ParsePermissions(text string) (Permissions, error) {
 
 // Contains reports whether p includes every permission in other.
 func (p Permissions) Contains(other Permissions) bool { return p&other == other }
+
+// AddImplied returns p, with PermissionReadOwn if it has PermissionRead.
+func (p Permissions) AddImplied() Permissions {
+	if p.Contains(PermissionRead) {
+		return p | PermissionReadOwn
+	}
+	return p
+}
+
+// IsReadOnly reports whether p authorizes no entry.
+func (p Permissions) IsReadOnly() bool { return ReadPermissions.Contains(p) }
 
 // ListNames returns the names of the permissions in p.
 func (p Permissions) ListNames() []string {
@@ -51,6 +68,14 @@ func (p Permissions) ListNames() []string {
 
 // String returns the comma-separated names.
 func (p Permissions) String() string { return strings.Join(p.ListNames(), ",") }
+
+// DescribeRequired names the permissions of which one gives p, for a refusal.
+func (p Permissions) DescribeRequired() string {
+	if p == PermissionReadOwn {
+		return "read-own or read"
+	}
+	return p.String()
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (p Permissions) MarshalText() ([]byte, error) { return []byte(p.String()), nil }

@@ -15,9 +15,11 @@ type Signature struct {
 	Value     [64]byte
 }
 
-// Signer holds an Ed25519 private key. It is safe for concurrent use.
+// Signer signs with an Ed25519 private key in memory, or with an external one. It is safe for concurrent use.
 type Signer struct {
+	// Exactly one of these is nil.
 	privateKey ed25519.PrivateKey
+	external   *externalKey
 }
 
 // NewSigner returns a Signer for privateKey, which must have ed25519.PrivateKeySize bytes.
@@ -31,14 +33,29 @@ func GenerateSigner() *Signer {
 }
 
 // GetPublicKey returns the public key.
-func (s *Signer) GetPublicKey() PublicKey { return PublicKey(s.privateKey[ed25519.SeedSize:]) }
+func (s *Signer) GetPublicKey() PublicKey {
+	if s.external != nil {
+		return s.external.publicKey
+	}
+	return PublicKey(s.privateKey[ed25519.SeedSize:])
+}
 
-// GetPrivateKey returns the private key, which the caller must not modify.
+// GetPrivateKey returns the private key, which the caller must not modify. It is nil for an external key.
 func (s *Signer) GetPrivateKey() ed25519.PrivateKey { return s.privateKey }
 
-// Sign returns the deterministic RFC 8032 signature of message.
+// Sign returns the deterministic RFC 8032 signature of message. If an external key fails,
+// it returns zeros, which verify under no valid key. TrySign returns that error.
 func (s *Signer) Sign(message []byte) [64]byte {
-	return signature.Sign((*[64]byte)(s.privateKey), message)
+	value, _ := s.TrySign(message)
+	return value
+}
+
+// TrySign is Sign that reports the failure of an external key, with CodeUnavailable.
+func (s *Signer) TrySign(message []byte) ([64]byte, error) {
+	if s.external != nil {
+		return s.external.signMessage(message)
+	}
+	return signature.Sign((*[64]byte)(s.privateKey), message), nil
 }
 
 // Verify reports whether value is k's signature of message under the ZIP-215 rule.
@@ -54,17 +71,27 @@ func (k PublicKey) IsValid() bool { return signature.IsValidPublicKey((*[32]byte
 func (k PublicKey) Compare(other PublicKey) int { return bytes.Compare(k[:], other[:]) }
 
 // Sign adds signer's signature, replacing an earlier one by the same key, and returns the digest.
-// Each root key signs an entry with one call.
+// Each root key signs an entry with one call. If an external key fails, e is unchanged. TrySign returns that error.
 func (e *Entry) Sign(shardID Hash, signer *Signer) Hash {
+	digest, _ := e.TrySign(shardID, signer)
+	return digest
+}
+
+// TrySign is Sign that reports the failure of an external key, with CodeUnavailable.
+func (e *Entry) TrySign(shardID Hash, signer *Signer) (Hash, error) {
 	digest := e.ComputeDigest(shardID)
-	added := Signature{PublicKey: signer.GetPublicKey(), Value: signer.Sign(digest[:])}
+	value, err := signer.TrySign(digest[:])
+	if err != nil {
+		return digest, err
+	}
+	added := Signature{PublicKey: signer.GetPublicKey(), Value: value}
 	index, found := slices.BinarySearchFunc(e.Signatures, added, compareSignatures)
 	if found {
 		e.Signatures[index] = added
 	} else {
 		e.Signatures = slices.Insert(e.Signatures, index, added)
 	}
-	return digest
+	return digest, nil
 }
 
 func compareSignatures(a, b Signature) int { return a.PublicKey.Compare(b.PublicKey) }

@@ -49,7 +49,7 @@ func (e *Entry) ValidateFields() error {
 }
 
 func (e *Entry) validateHeader() error {
-	if !e.Kind.NeedsGrant() {
+	if !e.NeedsGrant() {
 		if e.Grant != 0 || e.Stream != 0 || e.Sequence != 0 || e.Session != 0 || e.Continues {
 			return newMalformedError("%s entry has a nonzero grant, stream, sequence, session or continues flag", e.Kind)
 		}
@@ -61,7 +61,7 @@ func (e *Entry) validateHeader() error {
 
 func (e *Entry) validateSignatureList() error {
 	minCount, maxCount := 1, 1
-	if e.Kind.IsDerived() || e.Kind == KindTrackKeys {
+	if e.IsDerived() || e.Kind == KindTrackKeys {
 		minCount, maxCount = 0, 0
 	} else if e.Kind != KindGenesis && e.Grant == RootGrant {
 		maxCount = MaxRootKeys

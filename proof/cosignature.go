@@ -18,12 +18,18 @@ func encodeCosignedMessage(head Head, unixSeconds uint64) []byte {
 
 // CosignHead returns the C2SP cosignature/v1 of head by the witness with name and signer.
 func CosignHead(head Head, name string, signer *entry.Signer, unixSeconds uint64) Signature {
-	value := signer.Sign(encodeCosignedMessage(head, unixSeconds))
+	signature, _ := TryCosignHead(head, name, signer, unixSeconds)
+	return signature
+}
+
+// TryCosignHead is CosignHead that reports the failure of an external key, after which the cosignature is invalid.
+func TryCosignHead(head Head, name string, signer *entry.Signer, unixSeconds uint64) (Signature, error) {
+	value, err := signer.TrySign(encodeCosignedMessage(head, unixSeconds))
 	return Signature{
 		Name:  name,
 		KeyID: computeKeyID(name, algorithmCosignature, signer.GetPublicKey()),
 		Value: append(binary.BigEndian.AppendUint64(nil, unixSeconds), value[:]...),
-	}
+	}, err
 }
 
 // FindCosignature returns the time, in Unix seconds, of the head's valid cosignature by witness.

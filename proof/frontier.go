@@ -135,3 +135,6 @@ func (f *Frontier) AppendLastSubtree(hash entry.Hash) {
 	clear(f.subtrees[:level])
 	f.subtrees[level] = hash
 }
+
+// FindFrontierLevel returns the level of the subtree that has position in the frontier of size. position must be 1 to size.
+func FindFrontierLevel(position, size uint64) int { return bits.Len64((position-1)^size) - 1 }

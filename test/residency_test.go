@@ -120,6 +120,7 @@ func TestEveryMethodWithContentNeedsPermissionAndAnAllowedNetwork(t *testing.T) 
 		{view, "ViewService/GetShipment", `{"query":{"shard":"nl/rtm"},"key":"box"}`},
 		{view, "ViewService/ListHoldings", `{"query":{"shard":"nl/rtm"},"party":"carrier"}`},
 		{view, "ViewService/GetRows", `{"query":{"shard":"nl/rtm"}}`},
+		{view, "ViewService/ListRowsOnHold", `{"query":{"shard":"nl/rtm"}}`},
 		{view, "ViewService/ListIndexedKeys", `{"query":{"shard":"nl/rtm"}}`},
 		{view, "ViewService/GetDigest", `{"query":{"shard":"nl/rtm"}}`},
 	} {

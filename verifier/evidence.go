@@ -29,6 +29,8 @@ type Trust struct {
 	WitnessPolicy proof.WitnessPolicy
 	// AllowPortOnly accepts a port's HistoryFile that lacks the earlier events in its country's shard.
 	AllowPortOnly bool
+	// JourneyShards are the shards, or patterns such as "nl/*", that a JourneyFile must have. Without any, it must have every shard of its countries.
+	JourneyShards []string
 }
 
 // VerifyCosignatures applies the witness policy to head and returns the cosigners' names.

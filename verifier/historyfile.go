@@ -68,6 +68,15 @@ type HistoryEvent struct {
 	Index int
 }
 
+// GetRecord returns the event's entry as a Consumer delivers it, but without Data.
+func (e HistoryEvent) GetRecord() Record {
+	record := Record{Record: entry.Record{Position: e.Position, Timestamp: e.Timestamp}, ChainHash: e.ChainHash, Entry: e.Entry, Subject: e.Authority[0].Subject, Party: e.Authority[0].Party}
+	for _, issuer := range e.Authority[1:] {
+		record.Issuers = append(record.Issuers, entry.Issuer{Grant: issuer.Position, Subject: issuer.Subject})
+	}
+	return record
+}
+
 // ListPositions returns the distinct positions of all lists, in ascending order.
 func (f *HistoryFile) ListPositions() []uint64 {
 	var positions []uint64
@@ -112,7 +121,7 @@ func (f *HistoryFile) verifyEvents(state *Registry, result *HistoryResult) error
 	if err := f.verifyKeys(state, shard); err != nil {
 		return err
 	}
-	if err := f.checkRecordPositions(); err != nil {
+	if err := checkRecordPositions(f.Records, f.ListPositions()); err != nil {
 		return err
 	}
 	entries, err := f.verifyRecords(shard.ID)
@@ -157,16 +166,24 @@ func (f *HistoryFile) verifyKeys(state *Registry, shard registry.ShardDefinition
 		if (key.Key == nil) != (f.Keys[0].Key == nil) || (key.Key != nil && entry.HashKey(shard.ID, key.Key) != key.KeyHash) {
 			return newProofError("key %.200q does not have the hash %s, or only some keys are omitted", key.Key, key.KeyHash)
 		}
-		list := proof.PositionList{ShardID: shard.ID, TreeSize: f.Head.Size, Root: f.Head.Root, Selector: proof.Selector{KeyHash: key.KeyHash}}
-		for _, signed := range key.Lists {
-			list.FirstPosition, list.LastPosition, list.Positions = list.LastPosition+1, signed.LastPosition, signed.Positions
-			if err := verifyPositionList(state, shard, &list, signed.Signatures); err != nil {
-				return err
-			}
+		if err := verifyRanges(state, shard, f.Head, proof.Selector{KeyHash: key.KeyHash}, key.Lists); err != nil {
+			return err
 		}
-		if list.LastPosition != f.Head.Size {
-			return newProofError("position lists of key hash %s end at position %d, expected the head's size %d", key.KeyHash, list.LastPosition, f.Head.Size)
+	}
+	return nil
+}
+
+// verifyRanges checks that ranges are the signed position lists of selector from position 1 to the size of head.
+func verifyRanges(state *Registry, shard registry.ShardDefinition, head proof.Head, selector proof.Selector, ranges []SignedRange) error {
+	list := proof.PositionList{ShardID: shard.ID, TreeSize: head.Size, Root: head.Root, Selector: selector}
+	for _, signed := range ranges {
+		list.FirstPosition, list.LastPosition, list.Positions = list.LastPosition+1, signed.LastPosition, signed.Positions
+		if err := verifyPositionList(state, shard, &list, signed.Signatures); err != nil {
+			return err
 		}
+	}
+	if list.LastPosition != head.Size {
+		return newProofError("position lists end at position %d, expected the head's size %d", list.LastPosition, head.Size)
 	}
 	return nil
 }
@@ -198,15 +215,14 @@ func verifyPositionList(state *Registry, shard registry.ShardDefinition, list *p
 	return newProofError("no majority of the replicas of %s at size %d signed the list of positions %d to %d", shard.Name, list.TreeSize, list.FirstPosition, list.LastPosition)
 }
 
-func (f *HistoryFile) checkRecordPositions() error {
-	positions := f.ListPositions()
+func checkRecordPositions(records []ProvedRecord, positions []uint64) error {
 	for i, position := range positions {
-		if i == len(f.Records) || f.Records[i].Position != position {
+		if i == len(records) || records[i].Position != position {
 			return newProofError("history is incomplete: the entry at position %d is missing or out of order", position)
 		}
 	}
-	if len(f.Records) > len(positions) {
-		return newProofError("record at position %d is repeated or in no position list", f.Records[len(positions)].Position)
+	if len(records) > len(positions) {
+		return newProofError("record at position %d is repeated or in no position list", records[len(positions)].Position)
 	}
 	return nil
 }
@@ -237,12 +253,14 @@ func (f *HistoryFile) verifyRecords(shardID entry.Hash) ([]ProvedEntry, error) {
 			continue
 		}
 		record, decoded := records[index].Record, &prepared[index].Entry
-		if _, err := tracer.authorizeRecord(&prepared[index], record); err != nil {
-			return nil, err
+		proved := ProvedEntry{Shard: f.Shard, Position: record.Position, Timestamp: record.Timestamp, ChainHash: chainHashes[index], Entry: decoded}
+		if prepared[index].Err != nil || !decoded.IsRetentionTombstone() {
+			if _, err := tracer.authorizeRecord(&prepared[index], record); err != nil {
+				return nil, err
+			}
+			proved.Authority = tracer.listPath(decoded.Grant)
 		}
-		entries = append(entries, ProvedEntry{
-			Shard: f.Shard, Position: record.Position, Timestamp: record.Timestamp, ChainHash: chainHashes[index], Entry: decoded, Authority: tracer.listPath(decoded.Grant),
-		})
+		entries = append(entries, proved)
 		index++
 	}
 	return entries, nil

@@ -30,6 +30,7 @@ type partialImport struct {
 	*authority.Import
 	checkpoint          *entry.Checkpoint
 	checkpointTimestamp int64
+	legalHolds          LegalHolds
 	// records are the import's accepted entries, without timestamps. They are its encoding in the state.
 	records []entry.Record
 }
@@ -75,6 +76,10 @@ func (v *Verifier) judgeInherit(e *entry.Entry, data []byte, position uint64) (a
 		applyPart, err = v.judgeImportStart(inherit)
 	case partial == nil || inherit.StateHash != partial.checkpoint.StateHash || inherit.Index != uint64(len(partial.records)):
 		return nil, newInheritanceError("entry %d of the import of state %s does not continue the port's import, which has %d entries", inherit.Index, inherit.StateHash, v.inheritance.NextIndex)
+	case IsInheritedHold(e):
+		applyPart, err = partial.legalHolds.prepareFact(inherit.Fact)
+	case inherit.End == nil && partial.legalHolds.CoversAllKeys():
+		return nil, newInheritanceError("entry %d of the import follows a legal hold, expected another or the end", inherit.Index)
 	case inherit.Record != nil:
 		applyPart, err = partial.PrepareRecord(e, position)
 	case inherit.End != nil:
@@ -119,6 +124,7 @@ func (v *Verifier) judgeImportEnd(end *entry.InheritEnd, position uint64) (apply
 		return nil, newInheritanceError("import ends with split position %d, expected %d", end.SplitPosition, v.inheritance.SplitPosition)
 	}
 	return func() {
+		v.legalHolds = v.partialImport.legalHolds
 		v.authority, v.partialImport = v.partialImport.Finish(v.partialImport.checkpointTimestamp), nil
 		v.inheritance.IsPending, v.inheritance.OpenedAt, v.inheritance.NextIndex = false, position, 0
 	}, v.partialImport.CheckComplete(v.partialImport.checkpoint)

@@ -79,7 +79,7 @@ func (s *InheritanceSource) listParts(predecessor *Verifier) []entry.Inherit {
 		}
 		parts = append(parts, entry.Inherit{Record: inherited})
 	}
-	for _, fact := range predecessor.authority.ListFacts() {
+	for _, fact := range slices.Concat(predecessor.authority.ListFacts(), predecessor.legalHolds.listFacts()) {
 		parts = append(parts, entry.Inherit{Fact: fact})
 	}
 	return append(parts, entry.Inherit{End: &entry.InheritEnd{SplitPosition: s.Split.Position, EpochNumber: predecessor.GetEpochNumber()}})

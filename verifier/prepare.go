@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/crypto/signature"
@@ -20,7 +21,10 @@ const (
 	// stages that receive and apply entries.
 	minEntriesForAllCores = 1024
 	// recordShareFactor saves wake-ups for committed records, which every view verifies and no receipt awaits.
-	recordShareFactor = 4
+	// A live page thereby stays on one core, and in its cache. See journal/decisions/view-cost.md.
+	recordShareFactor = 16
+	// maxEntriesPerShare bounds the time for which a batch waits for its last worker.
+	maxEntriesPerShare = 64
 	// signatureLanes is the number of signatures that the vector verifier checks at once.
 	signatureLanes = 8
 	// maxEntriesPerBatch bounds a signature batch's memory, and the cost of one bad signature.
@@ -141,14 +145,34 @@ func prepareInParallel(shardID entry.Hash, prepared []Prepared, extra *extraSign
 		prepareShare(shardID, prepared, extra)
 		return
 	}
-	var workers sync.WaitGroup
 	groupsPerWorker := (len(prepared)-1)/(workerCount*signatureLanes) + 1
-	for share := range slices.Chunk(prepared, groupsPerWorker*signatureLanes) {
-		shareExtra := extra
-		workers.Go(func() { prepareShare(shardID, share, shareExtra) })
-		extra = nil
+	shares := slices.Collect(slices.Chunk(prepared, min(groupsPerWorker*signatureLanes, maxEntriesPerShare)))
+	runShares(len(shares), workerCount, func(index int) {
+		if index == 0 {
+			prepareShare(shardID, shares[index], extra)
+		} else {
+			prepareShare(shardID, shares[index], nil)
+		}
+	})
+}
+
+// runShares calls run once for each index below shareCount, on the calling goroutine and on up to workerCount-1 others.
+// Each claims the next index when it is free, so the caller does not wait for a goroutine that has no core yet.
+func runShares(shareCount, workerCount int, run func(index int)) {
+	var claimedCount atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(shareCount)
+	claimShares := func() {
+		for count := int(claimedCount.Add(1)); count <= shareCount; count = int(claimedCount.Add(1)) {
+			run(count - 1)
+			unfinished.Done()
+		}
 	}
-	workers.Wait()
+	for range workerCount - 1 {
+		go claimShares()
+	}
+	claimShares()
+	unfinished.Wait()
 }
 
 // PrepareInPlace is Prepare on the calling goroutine, for elements whose Data is set. It
@@ -243,8 +267,8 @@ func (p *Prepared) CheckSubmission() *entry.Error {
 	switch {
 	case p.Err != nil:
 		return p.Err
-	case p.Entry.Kind.IsDerived():
-		return entry.Errorf(entry.CodeNotSubmittable, "only replicas write %s entries", p.Entry.Kind)
+	case p.Entry.IsDerived():
+		return entry.Errorf(entry.CodeNotSubmittable, "only replicas write unsigned %s entries", p.Entry.Kind)
 	case p.Entry.HasStubs():
 		return entry.Errorf(entry.CodeNotSubmittable, "entry has a stub: submit every event with its body")
 	}

@@ -153,7 +153,7 @@ func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, e
 	}
 	shard, _, _ := proof.ParseOrigin(head.Origin) // The caller has verified head.
 	proved := ProvedEntry{Shard: shard, Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
-	if kind := prepared.Entry.Kind; !kind.NeedsGrant() {
+	if kind := prepared.Entry.Kind; !prepared.Entry.NeedsGrant() {
 		if len(p.AuthorityRecords) > 0 || p.Checkpoint != nil || len(p.Grants) > 0 {
 			return ProvedEntry{}, newProofError("proof of a %s entry has authority records, a checkpoint or grants", kind)
 		}

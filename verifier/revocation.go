@@ -15,6 +15,9 @@ type Revocations interface {
 	HasUntrackedRotations() bool
 	CountUntrackedRotations(grant *Grant) int
 	AcceptsIssuerKeys(grant *Grant) bool
+	HasIssuerKeys(position uint64) bool
+	HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool
+	WasBelowKey(grant *Grant, key entry.PublicKey) bool
 	HasFinalBackfill() bool
 	NeedsAccounts() bool
 	ListRevocations() []*Revocation
@@ -47,12 +50,6 @@ func (v *Verifier) checkKeyEntry(prepared *Prepared, timestamp int64) *entry.Err
 		return entry.Errorf(entry.CodeInvalidTarget, "the revocation for country %q and scope %s does not include shard %s", revocation.Country, revocation.ScopeID, v.name)
 	}
 	return v.authority.CheckRevocation(&prepared.Entry, prepared.Digest, timestamp)
-}
-
-// CheckBackfill is Check for a backfill entry that a replica has proposed.
-func (v *Verifier) CheckBackfill(prepared *Prepared, timestamp int64) *entry.Error {
-	_, err := v.judge(prepared, timestamp)
-	return err
 }
 
 func (v *Verifier) encodeKeyFacts() []byte {

@@ -138,7 +138,7 @@ func requireFrozenLogs(t *testing.T, path string, log, port *logtest.Log) {
 }
 
 func FuzzRestoreStateWithRevocations(f *testing.F) {
-	for _, path := range []string{revocationVectorsPath, backfillVectorsPath, formerKeyVectorsPath} {
+	for _, path := range []string{revocationVectorsPath, backfillVectorsPath, formerKeyVectorsPath, legalHoldVectorsPath, retentionVectorsPath} {
 		var file struct{ Logs []logVector }
 		testutil.RequireNoError(f, json.Unmarshal(testutil.Must(os.ReadFile(path)), &file))
 		for _, log := range file.Logs {

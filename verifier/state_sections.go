@@ -19,6 +19,8 @@ func listStateSections() []stateSection {
 		2: {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
 		3: {(*Verifier).encodeKeyFacts, (*Verifier).readKeyFacts},
 		5: {encodeEpochs, decodeEpochs},
+		6: {(*Verifier).encodeLegalHolds, (*Verifier).readLegalHolds},
+		7: {(*Verifier).encodeRetention, (*Verifier).readRetention},
 	}
 }
 

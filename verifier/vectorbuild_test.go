@@ -83,6 +83,11 @@ func buildSigningVector(shardID entry.Hash) signingVector {
 	}
 }
 
+// unmarkedReadOwnGrant is a signed grant with permissions 65 and no party marker, which the encoder cannot produce.
+const unmarkedReadOwnGrant = "01030100030000000036ca9e3ffae965ef222ddcd5961136bd4dbe02831e9de17458723a3a68076e730a6e657720686f6c6465724100000000000000" +
+	"00000001a30d76bc5444ff1366c750ba61f199c26592db1c0ccb757ab34cb9b2c1749ad73f65be9b2167cf15e0ad313de6d3b357fd90a679a17e2ccc" +
+	"a676338bf6965ce78b68be8ee5cd0e40f95110124ae5817392c938bc61e68b1c70f60f259b8e470f"
+
 func buildMalformedVectors(log *logtest.Log) []malformedVector {
 	signFiller := func(writer *logtest.Writer) []byte {
 		return writer.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: 1})
@@ -121,7 +126,7 @@ func buildMalformedVectors(log *logtest.Log) []malformedVector {
 		{"type of 129 bytes", signEvent(strings.Repeat("t", 129), "key")},
 		{"type with a surrogate", signEvent("\xed\xa0\x80", "key")},
 		{"no permissions", log.Admin.Sign(newGrantEntry(entry.Grant{}))},
-		{"unknown permission", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 65}))},
+		{"unknown permission", testutil.Must(hex.DecodeString(unmarkedReadOwnGrant))},
 		{"negative expiry", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1, ExpiresAt: -1}))},
 		{"depth 33", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1, Depth: 33}))},
 		{"empty type prefix", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1, TypePrefixes: []string{""}}))},

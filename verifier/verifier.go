@@ -41,6 +41,9 @@ type Verifier struct {
 	registry        *Registry
 	registryRecords []entry.Record
 
+	legalHolds LegalHolds
+	retention  Retention
+
 	splits      splitTable
 	inheritance Inheritance
 	// partialImport is nil unless the shard is a pending port whose import has started.
@@ -53,6 +56,8 @@ type Verdict struct {
 	ChainHash entry.Hash
 	// Subject is that of the authorizing grant. It is empty for a derived or a rejected entry.
 	Subject string
+	// Party is that of the authorizing grant, if it has one.
+	Party string
 	// Issuers are the ancestors of the authorizing grant.
 	Issuers []entry.Issuer
 	// Err is the reason for a rejection, or nil.
@@ -85,6 +90,12 @@ func (v *Verifier) Check(prepared *Prepared, timestamp int64) *entry.Error {
 	if err == nil && prepared.Entry.Kind == entry.KindRotate {
 		return v.authority.CheckKeyReuse(prepared.Entry.Rotate)
 	}
+	return err
+}
+
+// CheckDerived is Check for a backfill entry or a retention step that a replica has proposed.
+func (v *Verifier) CheckDerived(prepared *Prepared, timestamp int64) *entry.Error {
+	_, err := v.judge(prepared, timestamp)
 	return err
 }
 
@@ -125,6 +136,8 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 		return judgment{applyInherit: applyInherit}, err
 	case v.inheritance.IsPending:
 		return judgment{}, v.newPendingError()
+	case IsRetentionStep(e):
+		return judgment{}, v.checkRetentionStep(e, timestamp)
 	case isKeyEntry(e.Kind):
 		return judgment{}, v.checkKeyEntry(prepared, timestamp)
 	}
@@ -137,6 +150,9 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 	}
 	if err == nil {
 		err = v.checkEventsAllowed(e)
+	}
+	if err == nil && e.Kind != entry.KindEvents {
+		err = v.legalHolds.checkEntry(e)
 	}
 	if err == nil && e.Kind == entry.KindReinstate {
 		err = v.authority.CheckReinstatement(e.Reinstate)
@@ -198,16 +214,26 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		v.authority.StartTrackingKeys()
 	case entry.KindEpoch:
 		v.applyEpoch(*e.Epoch)
+	case entry.KindCutoff:
+		v.retention.applyEntry(e, verdict.Position, v.timestamp)
 	case entry.KindCheckpoint:
 		verdict.State = v.nextCheckpoint.state
 		v.checkpointCount++
 		v.lastCheckpointPosition, v.pendingSince = verdict.Position, 0
 		v.authority.PruneGrants(v.timestamp)
 	default:
-		verdict.Subject, verdict.Issuers = judged.grant.Subject, judged.grant.Issuers
-		v.authority.Apply(judged.grant, e, verdict.Position)
+		if judged.grant != nil {
+			verdict.Subject, verdict.Party, verdict.Issuers = judged.grant.Subject, judged.grant.Party, judged.grant.Issuers
+			v.authority.Apply(judged.grant, e, verdict.Position)
+		}
+		if e.Kind == entry.KindRetention || e.IsRetentionTombstone() {
+			v.retention.applyEntry(e, verdict.Position, v.timestamp)
+		}
 		if v.pendingSince == 0 && (len(e.Events) > 0 || e.Kind == entry.KindTombstone) {
 			v.pendingSince = max(v.timestamp, 1)
+		}
+		if e.Kind != entry.KindEvents {
+			v.legalHolds.ApplyEntry(e)
 		}
 		if e.Kind == entry.KindSplit {
 			v.splits.addSplit(Split{Port: e.Split.Port, PortID: e.Split.PortID, Position: verdict.Position})

@@ -26,8 +26,8 @@ type attester struct {
 	stream viewsource.Stream
 	// firstCheckpoint was the latest one at the start. Earlier ones are not worth a snapshot.
 	firstCheckpoint uint64
-	// isFromGenesis is set if the view found no state to start from. firstCheckpoint is then always due.
-	isFromGenesis bool
+	// lacksSnapshot is set if the view found no usable snapshot. firstCheckpoint is then always due.
+	lacksSnapshot bool
 	// lastCheckpoint is the latest one that the table has applied. It belongs to the shard's goroutine.
 	lastCheckpoint logPoint
 	// builder belongs to the publishing goroutine.
@@ -56,13 +56,13 @@ type attester struct {
 }
 
 // startAttester is called before the table applies the first record of stream. head is a current position.
-func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stream, head uint64) (*attester, error) {
+func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stream, head uint64, lacksSnapshot bool) (*attester, error) {
 	position := shard.table.position
 	checkpoints, err := shard.source.FindRecords(ctx, entry.KindCheckpoint, position-min(position, maxCheckpointDistance)+1, head)
 	if err != nil {
 		return nil, err
 	}
-	a := &attester{shard: shard, stream: stream, isFromGenesis: position == 0, firstAttestations: map[uint64]*entry.Attest{}, queued: wait.NewSignal()}
+	a := &attester{shard: shard, stream: stream, lacksSnapshot: lacksSnapshot, firstAttestations: map[uint64]*entry.Attest{}, queued: wait.NewSignal()}
 	for _, record := range checkpoints {
 		if record.Position <= position {
 			a.lastCheckpoint = logPoint{record.Position, record.Timestamp}
@@ -102,7 +102,7 @@ func (a *attester) captureCheckpoint(record *client.Record) {
 		return
 	}
 	table.commitRows()
-	isFirstSnapshot := a.isFromGenesis && record.Position == a.firstCheckpoint
+	isFirstSnapshot := a.lacksSnapshot && record.Position == a.firstCheckpoint
 	if !isFirstSnapshot && !isSnapshotDue(previous, a.lastCheckpoint, table.store.GetUsage().RowCount) {
 		return
 	}

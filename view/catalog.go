@@ -125,6 +125,15 @@ func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	return nil
 }
 
+// searchUpToHead is searchUpTo for a current head, which it returns.
+func (c *snapshotCatalog) searchUpToHead(ctx context.Context) (uint64, error) {
+	head, err := c.source.GetHeadPosition(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return head, c.searchUpTo(ctx, head)
+}
+
 // findOffer returns the latest offer that isCandidate accepts, or nil. It searches
 // only as far back as it must, so the cost does not grow with the history.
 func (c *snapshotCatalog) findOffer(ctx context.Context, isCandidate func(*snapshotOffer) bool) (*snapshotOffer, error) {

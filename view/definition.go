@@ -4,7 +4,7 @@
 // [View], which restores an attested snapshot if there is one, follows the log,
 // and answers [View.Get] and [View.ReadAt] at a minimum position. At any position
 // that it serves, a view holds exactly the state that the log up to there
-// defines, however it started. docs/views.md is the guide.
+// defines, however it started. docs/reference/views.md is the guide.
 package view
 
 import (
@@ -78,6 +78,8 @@ type Event struct {
 	// Grant is the position of the grant that authorized the entry, and Subject its subject.
 	Grant   uint64
 	Subject string
+	// Party is the party to which that grant is bound, or empty.
+	Party string
 	// Issuers are that grant's ancestors. The first one chose Subject.
 	Issuers []entry.Issuer
 	// IsErased reports that Key and Payload are gone. See Definition.ReduceErased.

@@ -304,6 +304,23 @@ func (r *Reader) FindRows(shard entry.ShardName, term string) iter.Seq[Row] {
 // log. A server in front of a View calls it for each request. While the view is
 // starting or in PhaseStale, it waits and is refused like Get.
 func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) error {
+	return v.checkPermission(ctx, shardName, key, entry.PermissionRead, func(*verifier.Verifier, int64) {})
+}
+
+// ListReadOwnParties is CheckReadPermission for the read-own permission. It returns the parties of the grants that allow it.
+func (v *View) ListReadOwnParties(ctx context.Context, shardName entry.ShardName, key entry.PublicKey) (parties []string, err error) {
+	err = v.checkPermission(ctx, shardName, key, entry.PermissionReadOwn, func(state *verifier.Verifier, timestamp int64) {
+		for _, grant := range state.ListReadOwnGrants(key, timestamp) {
+			if grant.Party != "" {
+				parties = append(parties, grant.Party)
+			}
+		}
+	})
+	return parties, err
+}
+
+// checkPermission calls onPermitted with the state and the time by which key has permission.
+func (v *View) checkPermission(ctx context.Context, shardName entry.ShardName, key entry.PublicKey, permission entry.Permissions, onPermitted func(*verifier.Verifier, int64)) error {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return err
@@ -319,12 +336,13 @@ func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardNam
 				return err
 			}
 			stream.InspectVerifier(func(state *verifier.Verifier) {
-				canReadAt := func(timestamp int64) bool { return state.HasPermission(key, entry.PermissionRead, timestamp) }
-				if canReadAt(shard.staleness.GetLatestTime()) {
+				canReadAt := func(timestamp int64) bool { return state.HasPermission(key, permission, timestamp) }
+				if now := shard.staleness.GetLatestTime(); canReadAt(now) {
+					onPermitted(state, now)
 					return
 				}
 				if err = shard.staleness.CheckExpired(canReadAt); err == nil {
-					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s at position %d; ask for a grant", key, shardName, state.GetPosition())
+					err = entry.Errorf(entry.CodePermissionDenied, "key %s has no %s permission in shard %s at position %d; ask for a grant", key, permission.DescribeRequired(), shardName, state.GetPosition())
 				}
 			})
 			return err

@@ -38,10 +38,7 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) 
 	if options.IgnoreSnapshots {
 		return nil, viewsource.StreamOptions{}, s.cache.retainChunks(nil)
 	}
-	head, err := s.source.GetHeadPosition(ctx)
-	if err == nil {
-		err = s.catalog.searchUpTo(ctx, head)
-	}
+	head, err := s.catalog.searchUpToHead(ctx)
 	if err != nil {
 		return nil, viewsource.StreamOptions{}, err
 	}
@@ -74,6 +71,10 @@ func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) 
 		s.reportRefusal(offer, err)
 		discardRows()
 		failed = append(failed, offer)
+		// The replicas may have dropped it for a successor, and all earlier ones with it.
+		if head, err = s.catalog.searchUpToHead(ctx); err != nil {
+			return nil, viewsource.StreamOptions{}, err
+		}
 	}
 	// Without a snapshot, nothing says which tombstones the cached chunks have missed.
 	if err := s.cache.retainChunks(nil); err != nil {

@@ -30,6 +30,8 @@ type savedHeader struct {
 	EarlierVerifier []byte `json:"earlier_verifier"`
 	// Attestations are those of the snapshot that the rows derive from, if any.
 	Attestations []entry.Record `json:"attestations"`
+	// CitedTombstones are the later positions that stubs have cited. Only a parallel replay saves a state with any.
+	CitedTombstones []uint64 `json:"cited_tombstones,omitempty"`
 }
 
 func (h *savedHeader) setPosition(p tablePosition, expiredThrough int64) {
@@ -50,6 +52,12 @@ type startState struct {
 	streamOptions        viewsource.StreamOptions
 	stream               earlyStream
 	hasRequestedSnapshot bool
+	// lacksSnapshot reports that the start has looked for a snapshot and found none, or ignores them.
+	lacksSnapshot bool
+	// replayedVerifier is the encoding of streamOptions.Start after a parallel replay, and otherwise nil.
+	replayedVerifier []byte
+	// awaitedCheckpoint is that of the requested snapshot, once its states are attested.
+	awaitedCheckpoint uint64
 }
 
 // stateRefusal is a reason not to start from the saved state.
@@ -110,6 +118,7 @@ func (s *shardView) loadStartState(ctx context.Context, start *startState) (err 
 	s.deleteKeptRows()
 	s.createRowFile()
 	start.offer, start.streamOptions, err = s.restoreBestSnapshot(ctx, start)
+	start.lacksSnapshot = start.offer == nil
 	return err
 }
 
@@ -131,6 +140,11 @@ func (s *shardView) loadSavedState(ctx context.Context, start *startState) error
 	if err := s.savedState.LoadRows(ctx, s.table.loadRows); err != nil {
 		return stateRefusal{err}
 	}
+	for _, position := range start.saved.CitedTombstones {
+		s.table.stubs.addTombstone(position)
+	}
+	// The stubTracker has them now, and later headers are written only once it is empty, or together with hasOpenStubs.
+	start.saved.CitedTombstones = nil
 	s.table.commitPosition(start.saved.getPosition(), start.saved.ExpiredThrough)
 	s.savedPosition.Store(start.saved.Position)
 	s.logger.Info("saved state loaded", "position", start.saved.Position, "row_count", s.table.store.GetUsage().RowCount)
@@ -211,12 +225,16 @@ func (s *shardView) checkSavedState(ctx context.Context, start *startState, head
 	}
 	s.requestRecentSnapshot(ctx, start, head, breakEvenPosition, nil)
 	offer, err := s.chooseOffer(ctx, nil)
+	var laterCheckpoint uint64
+	if start.lacksSnapshot = offer == nil; err == nil && isAttester && start.lacksSnapshot {
+		laterCheckpoint, err = s.findLastCheckpoint(ctx, saved.Position, head)
+	}
 	switch {
 	case err != nil:
 		return err
 	case offer != nil && offer.Checkpoint > breakEvenPosition:
 		return stateRefusal{fmt.Errorf("its position %d is far behind the snapshot at %d", saved.Position, offer.Checkpoint)}
-	case isAttester && (offer == nil || offer.Checkpoint < saved.LastCheckpoint):
+	case isAttester && (offer == nil && laterCheckpoint == 0 || offer != nil && offer.Checkpoint < saved.LastCheckpoint):
 		return stateRefusal{fmt.Errorf("it is past the checkpoint at %d, which this view may have to attest", saved.LastCheckpoint)}
 	}
 	return nil
@@ -226,8 +244,8 @@ func (s *shardView) checkSavedState(ctx context.Context, start *startState, head
 func (s *shardView) openStream(ctx context.Context, start *startState) (viewsource.Stream, error) {
 	err := start.stream.openStream(ctx, start.streamOptions, 0)
 	switch {
-	case err == nil && start.saved != nil:
-		return &resumedStream{Stream: start.stream.ReadAheadStream, savedPosition: start.saved.Position}, nil
+	case err == nil && (start.saved != nil || start.replayedVerifier != nil):
+		return &resumedStream{Stream: start.stream.ReadAheadStream, savedPosition: s.table.position}, nil
 	case start.saved == nil && start.offer != nil && entry.GetCode(err) == entry.CodeInvalidState:
 		// Other integrity failures, such as that of the head file, say nothing about the snapshot.
 		return nil, s.refuseSnapshot(start.offer, err)
@@ -235,7 +253,7 @@ func (s *shardView) openStream(ctx context.Context, start *startState) (viewsour
 	return start.stream.ReadAheadStream, err
 }
 
-// resumedStream omits the records that a saved state reflects. Its first result may be empty.
+// resumedStream omits the records that the table already reflects. Its first result may be empty.
 type resumedStream struct {
 	viewsource.Stream
 	savedPosition uint64

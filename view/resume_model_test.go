@@ -123,6 +123,13 @@ func (m *restartModel) startView() {
 	if m.view.computeDigestAtHead() != replayed.computeDigestAtHead() || !maps.Equal(m.view.listRows(), replayed.listRows()) {
 		m.t.Fatalf("the view with status %+v differs from a replay", m.view.getStatus())
 	}
+	if m.Log.GetPosition()%4 == 0 {
+		parallel := m.openView(m.Source, Options{IgnoreSnapshots: true, MaxReplayLength: 1})
+		if parallel.computeDigestAtHead() != replayed.computeDigestAtHead() || !maps.Equal(parallel.listRows(), replayed.listRows()) {
+			m.t.Fatalf("the parallel replay with status %+v differs from a sequential one", parallel.getStatus())
+		}
+		testutil.RequireNoError(m.t, parallel.Close())
+	}
 	testutil.RequireNoError(m.t, replayed.Close())
 	if m.view.getStatus().ResumedFrom != 0 {
 		m.resumeCount++

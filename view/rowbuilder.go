@@ -49,7 +49,7 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 	if hasBody || b.definition.ReduceErased && !row.IsStub() {
 		b.event = Event{
 			Type: source.Type, Position: record.Position, Index: index, Timestamp: time.UnixMicro(record.Timestamp).UTC(),
-			Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers, IsErased: !hasBody,
+			Grant: record.Entry.Grant, Subject: record.Subject, Party: record.Party, Issuers: record.Issuers, IsErased: !hasBody,
 			FollowsRetention: b.definition.isPastDeadline(row, record.Timestamp),
 		}
 		if hasBody {

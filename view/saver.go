@@ -96,10 +96,16 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 			saver.header.Attestations = append(saver.header.Attestations, attestation.Record)
 		}
 	}
+	if start.replayedVerifier != nil {
+		saver.header.Verifier = start.replayedVerifier
+	}
 	saver.budget = newSaveBudget(s.view.options.SaveBytesPerSecond)
 	s.table.changes = &saver.log
 	saver.shareHeader()
-	saver.headerWrite.Wait()
+	if saver.headerWrite.Wait(); start.replayedVerifier != nil {
+		// The replay has applied tombstones since its last save.
+		saver.discardState()
+	}
 	saver.startSaves()
 	return saver
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
-	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -64,11 +63,7 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 		pageHasher: pageHasher{lock: semaphore.NewWeighted(1)},
 		catalog:    snapshotCatalog{source: source, filter: SnapshotFilter{ViewName: v.definition.Name, ViewVersion: v.definition.Version}},
 	}
-	s.table = table{
-		definition: &v.definition, source: source, store: rowstore.New(), onCommit: s.publishPosition,
-		builder: rowBuilder{definition: &v.definition, onSkip: s.reportSkip}, writer: make(writerToken, 1),
-	}
-	s.table.store.PinMask, s.table.store.GetMetadata = v.definition.getPinMask(), s.table.encodeMetadata
+	s.table.initializeTable(s, new(sync.Map), s.publishPosition)
 	return s
 }
 
@@ -156,6 +151,11 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 	}
 	// A restore can take long, so the head to reach is taken after it.
 	startPosition, err := s.source.GetHeadPosition(ctx)
+	if err == nil && s.needsParallelReplay(start, startPosition) {
+		if err = s.replayInParallel(ctx, start); err == nil {
+			startPosition, err = s.source.GetHeadPosition(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 	})
 	var snapshots *attester
 	if s.view.options.Attest {
-		if snapshots, err = startAttester(ctx, s, stream, startPosition); err != nil {
+		if snapshots, err = startAttester(ctx, s, stream, startPosition, start.lacksSnapshot); err != nil {
 			return err
 		}
 		defer snapshots.stopAttester()
@@ -185,7 +185,7 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 			return err
 		}
 		if !s.table.isServing && !start.stream.IsAhead() && s.isCaughtUp(ctx, goal) {
-			if err := s.startServing(ctx, stream, start.offer); err != nil {
+			if err := s.startServing(ctx, stream, start); err != nil {
 				return err
 			}
 			snapshots.allowPublishing()
@@ -236,13 +236,13 @@ func (s *shardView) observeRecord(record *client.Record, snapshots *attester) {
 	}
 }
 
-// startServing runs when the table has reached a current head. offer is the restored snapshot, or nil.
-func (s *shardView) startServing(ctx context.Context, stream viewsource.Stream, offer *snapshotOffer) error {
-	if offer != nil {
+// startServing runs when the table has reached a current head.
+func (s *shardView) startServing(ctx context.Context, stream viewsource.Stream, start *startState) error {
+	if offer := start.offer; offer != nil {
 		if err := s.checkAttestations(ctx, stream, offer); err != nil {
 			return err
 		}
-		s.startPayloadLoader(ctx, stream)
+		s.startPayloadLoader(ctx, stream, start.awaitedCheckpoint)
 	}
 	s.table.isServing = true
 	s.updateProgress(func(progress *Progress) { progress.HasServed = true })

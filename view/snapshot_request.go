@@ -14,7 +14,7 @@ import (
 
 const (
 	// A start requests a snapshot instead of replaying more than MaxReplayLength/requestLengthDivisor
-	// entries, and more than one for every rowsPerReplayedEntry rows. See journal/catch-up.md.
+	// entries, and more than one for every rowsPerReplayedEntry rows. See journal/decisions/catch-up.md.
 	requestLengthDivisor = 8
 	rowsPerReplayedEntry = 8
 	// It waits while uploads advance within stallTimePerEntry for each entry that it would replay, or
@@ -61,7 +61,9 @@ func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState
 	}
 	if err != nil {
 		s.logger.Warn("no recent snapshot; the view starts from an older state", "error", err)
+		return
 	}
+	start.awaitedCheckpoint = checkpoint.Position
 }
 
 // findUsableOffer returns the latest sufficiently attested offer, or nil if that precedes minCheckpoint.
@@ -109,23 +111,19 @@ func (s *shardView) obtainCheckpoint(ctx context.Context, position, head uint64,
 func (s *shardView) waitForAttestations(ctx context.Context, base *snapshotOffer, checkpoint uint64, stallTimeout time.Duration, preload *chunkPreload) error {
 	var lastChunkCount uint64
 	for advancedAt := time.Now(); ; wait.Sleep(ctx, snapshotPollInterval) {
-		progress, err := s.source.AwaitSnapshot(ctx, base.ManifestHash, checkpoint)
-		if err != nil {
-			return err
-		}
+		// Replicas that lack space drop base as soon as its successor is attested, so a failure needs a last search.
+		progress, awaitErr := s.source.AwaitSnapshot(ctx, base.ManifestHash, checkpoint)
 		if preload.addChunks(progress.StoredChunks); progress.ChunkCount != lastChunkCount {
 			lastChunkCount, advancedAt = progress.ChunkCount, time.Now()
 		}
 		isStalled := time.Since(advancedAt) > stallTimeout
-		head, err := s.source.GetHeadPosition(ctx)
-		if err == nil {
-			err = s.catalog.searchUpTo(ctx, head)
-		}
-		if err != nil {
+		if _, err := s.catalog.searchUpToHead(ctx); err != nil {
 			return err
 		}
 		if offer, err := s.findUsableOffer(ctx, checkpoint); offer != nil || err != nil {
 			return err
+		} else if awaitErr != nil {
+			return awaitErr
 		} else if isStalled {
 			return fmt.Errorf("no attester uploaded a chunk for %s", stallTimeout)
 		}

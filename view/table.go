@@ -33,9 +33,11 @@ type table struct {
 	source     viewsource.Source
 	store      *rowstore.Store
 	builder    rowBuilder
-	writer     writerToken
-	rebuilds   rebuildQueue
-	hidden     hiddenRows
+	// partition selects the keys whose rows the table holds.
+	partition keyPartition
+	writer    writerToken
+	rebuilds  rebuildQueue
+	hidden    hiddenRows
 	// hiddenStubs are those of hidden that are stubs of a snapshot. The index lacks their keys.
 	hiddenStubs hiddenRows
 	sweep       expirySweep
@@ -65,7 +67,17 @@ type table struct {
 	// changedStubs has the stubs that have had an event, if Definition.GetRetention is set.
 	changedStubs map[entry.KeyHash]bool
 	// rejectedTombstones has the positions of the rejected entries that stubs have cited. A reset keeps them.
-	rejectedTombstones sync.Map
+	rejectedTombstones *sync.Map
+}
+
+// initializeTable makes t an empty table of all keys. It must not be copied afterwards.
+func (t *table) initializeTable(s *shardView, rejectedTombstones *sync.Map, onCommit func(servedPosition uint64)) {
+	definition := &s.view.definition
+	*t = table{
+		definition: definition, source: s.source, store: rowstore.New(), onCommit: onCommit, rejectedTombstones: rejectedTombstones,
+		builder: rowBuilder{definition: definition, onSkip: s.reportSkip}, writer: make(writerToken, 1),
+	}
+	t.store.PinMask, t.store.GetMetadata = definition.getPinMask(), t.encodeMetadata
 }
 
 // resetRows returns the table to position 0.
@@ -81,7 +93,7 @@ func (t *table) resetRows() {
 	t.builder.clearBuffers()
 	t.servedPosition, t.tablePosition, t.isServing, t.stubs = 0, tablePosition{}, false, stubTracker{}
 	t.expiredThrough, t.erasedKeyHashes, t.changedStubs = 0, nil, map[entry.KeyHash]bool{}
-	if t.definition.NewIndex != nil {
+	if t.definition.NewIndex != nil && t.partition.isWhole() {
 		t.index = t.definition.NewIndex()
 	}
 }
@@ -146,8 +158,10 @@ func (t *table) prefetchRows(records []client.Record) (recordCount int) {
 	keyHashes := make([]entry.KeyHash, 0, rowstore.MaxPrefetchCount)
 	for ; recordCount < len(records) && len(keyHashes) < cap(keyHashes); recordCount++ {
 		events := records[recordCount].Entry.Events
-		for index := range min(len(events), cap(keyHashes)-len(keyHashes)) {
-			keyHashes = append(keyHashes, events[index].KeyHash)
+		for index := 0; index < len(events) && len(keyHashes) < cap(keyHashes); index++ {
+			if t.partition.hasKey(&events[index].KeyHash) {
+				keyHashes = append(keyHashes, events[index].KeyHash)
+			}
 		}
 	}
 	if len(keyHashes) > 1 {
@@ -160,6 +174,9 @@ func (t *table) applyEvents(record *client.Record) {
 	page, row := uint32(t.eventCount/eventsPerPage), &t.row
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
+		if !t.partition.hasKey(&event.KeyHash) {
+			continue
+		}
 		found, isMoved := t.getContinuedRow(event.KeyHash, row)
 		if !found {
 			*row = snapshot.Row{KeyHash: event.KeyHash, FirstPosition: record.Position}

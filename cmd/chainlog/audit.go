@@ -29,6 +29,7 @@ type rangeFlags struct {
 	headPaths      []string
 	saveHeadPath   string
 	workerCount    uint
+	times          timeRange
 }
 
 type auditFlags struct {
@@ -37,6 +38,7 @@ type auditFlags struct {
 	progressPath    string
 	key             string
 	grant           uint64
+	publicKey       string
 }
 
 func (f *rangeFlags) addFlags(flags *pflag.FlagSet) {
@@ -95,13 +97,30 @@ together shortened or rewrote the log.`,
 	command.Flags().StringVar(&flags.progressPath, "progress-file", "", "record progress in `FILE`, and resume from it")
 	command.Flags().StringVar(&flags.key, "key", "", "print the complete trail of this event `KEY`")
 	command.Flags().Uint64Var(&flags.grant, "grant", 0, "print every entry under the grant at `POSITION` or its descendants")
+	command.Flags().StringVar(&flags.publicKey, "public-key", "", "print every entry that `KEY` signed")
+	flags.times.addFlags(command.Flags())
 	command.AddCommand(newAuditSnapshotCommand(app))
 	return command
 }
 
 func (app *application) buildAuditOptions(flags auditFlags, flagSet *pflag.FlagSet) (audit.Options, error) {
 	options, err := flags.buildOptions()
-	options.ProgressFile, options.OnMatch = flags.progressPath, app.printMatch
+	options.ProgressFile, options.OnMatch = flags.progressPath, func(match audit.Match) error {
+		if !flags.times.containsTimestamp(match.Timestamp) {
+			return nil
+		}
+		return app.printMatch(match)
+	}
+	if err == nil {
+		err = flags.times.checkOrder()
+	}
+	if flagSet.Changed("public-key") {
+		publicKey, err := entry.ParsePublicKey(flags.publicKey)
+		if err != nil {
+			return audit.Options{}, asUsageError(err)
+		}
+		options.Filter.Signer = &publicKey
+	}
 	if flagSet.Changed("grant") {
 		options.Filter.Grant = &flags.grant
 	}
@@ -169,7 +188,12 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 	options.MinRangeEntries = minOnlineRangeEntries
 	for _, source := range sources {
 		options.KeptHeads = heads[source.Shard]
-		err := app.runRanges(flags.rangeFlags, options, func(options audit.Options) (*audit.Report, error) { return audit.Run(ctx, source, options) })
+		err := app.runRanges(flags.rangeFlags, options, func(options audit.Options) (_ *audit.Report, err error) {
+			if options.FirstPosition, err = app.findAuditStart(ctx, source.Shard, flags.rangeFlags); err != nil {
+				return nil, err
+			}
+			return audit.Run(ctx, source, options)
+		})
 		if err != nil && len(sources) > 1 {
 			app.printNotice("%s: %s", source.Shard, describeError(err))
 		}
@@ -226,6 +250,9 @@ func (app *application) printReport(report *audit.Report) {
 		"%s, positions %d to %d: %d verified, %d erased, %d rejected, %d tampered, %d unavailable (%d events, %d of them erased)",
 		report.Shard, report.FirstPosition, report.LastPosition, report.VerifiedCount, report.ErasedCount,
 		report.RejectedCount, report.TamperedCount, report.UnavailableCount, report.EventCount, report.ErasedEventCount)
+	for _, policy := range report.Retention {
+		app.printText("  %s", describePolicyErasure(policy))
+	}
 	for _, failure := range report.Failures {
 		app.printText("  %s", quoteUnprintable(failure.Error()))
 	}
@@ -235,7 +262,7 @@ func (app *application) printReport(report *audit.Report) {
 func (app *application) printMatch(match audit.Match) error {
 	record := &client.Record{
 		Record:    entry.Record{Position: match.Position, Timestamp: match.Timestamp},
-		ChainHash: match.ChainHash, Entry: match.Entry, Subject: match.Subject, Issuers: match.Issuers, Rejected: match.Err,
+		ChainHash: match.ChainHash, Entry: match.Entry, Subject: match.Subject, Party: match.Party, Issuers: match.Issuers, Rejected: match.Err,
 	}
 	switch {
 	case match.Err == nil && len(match.EventIndexes) > 0:

@@ -16,10 +16,10 @@ func newCompactCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "compact SHARD",
 		Short: "Delete erased content from every replica now",
-		Long: `Deletes the content that tombstones erase from the segments, write-ahead log, snapshots and caches of
-every replica, without waiting for the erasure deadline. It exits with 0 only when all replicas have
-finished. It waits for one that is down, and says so; --timeout bounds the wait. Like erase, for a
-port it also covers its country's shard if that is older.
+		Long: `Applies the shard's retention policy, if it has one. Then it deletes the content that tombstones erase
+from the segments, write-ahead log, snapshots and caches of every replica, without waiting for the
+erasure deadline. It exits with 0 only when all replicas have finished. It waits for one that is down,
+and says so; --timeout bounds the wait. For a port it also covers its country's shard if that is older.
 
 Views delete their own copies. A backup is compacted by the next 'chainlog backup'.`,
 		Example: "  chainlog compact nl/rtm\n  chainlog compact 'nl/*' --timeout 10m",

@@ -39,8 +39,22 @@ func describeEntry(content *entry.Entry) string {
 		return fmt.Sprintf("split of port %s, shard ID %s, which inherits all live grants", content.Split.Port, content.Split.PortID)
 	case entry.KindInherit:
 		return describeInherit(content)
+	case entry.KindRetention:
+		if content.Retention.EraseAfter == 0 {
+			return "end the retention policy"
+		}
+		return fmt.Sprintf("retention policy: erase every event after %s, as of %s", content.Retention.EraseAfter, entry.FormatTimestamp(content.Retention.SignerTime))
+	case entry.KindCutoff:
+		return fmt.Sprintf("retention cutoff at position %d, swept up to %d", content.Cutoff.Position, content.Cutoff.SweptPosition)
 	case entry.KindTombstone:
+		if content.IsRetentionTombstone() {
+			return fmt.Sprintf("retention tombstone with %d targets", len(content.Tombstone.Targets))
+		}
 		return fmt.Sprintf("tombstone with %d targets", len(content.Tombstone.Targets))
+	case entry.KindLegalHold:
+		return fmt.Sprintf("legal hold %s of case %q on %d key hashes", content.LegalHold.ID, content.LegalHold.Case, len(content.LegalHold.KeyHashes))
+	case entry.KindReleaseHold:
+		return fmt.Sprintf("release legal hold %s", content.ReleaseHold.ID)
 	case entry.KindEpoch:
 		return fmt.Sprintf("epoch %d: a recovery from position %d, without the nodes numbered %v", content.Epoch.Number, content.Epoch.BaseSize, content.Epoch.LostNodes)
 	case entry.KindConfigure:
@@ -60,7 +74,7 @@ func describeInherit(content *entry.Entry) string {
 	case inherit.End != nil:
 		return fmt.Sprintf("open the port, after the country's position %d", inherit.End.SplitPosition)
 	}
-	return "inherit a part of the country's revocations"
+	return "inherit a part of the country's revocations or legal holds"
 }
 
 func describeRevocation(revocation *entry.RevokeKey) string {
@@ -89,6 +103,9 @@ func describeGrant(grant *entry.Grant) string {
 		if unlimited := grant.Permissions & (entry.PermissionRead | entry.PermissionErase); unlimited != 0 {
 			description += fmt.Sprintf(", %s applies to every type", unlimited)
 		}
+	}
+	if grant.Party != "" {
+		description += fmt.Sprintf(", for party %q", grant.Party)
 	}
 	if grant.Depth > 0 {
 		description += fmt.Sprintf(", depth %d", grant.Depth)

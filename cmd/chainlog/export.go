@@ -26,11 +26,15 @@ An export holds event content. Keep it in the shard's country; later erasures do
 			if err != nil {
 				return err
 			}
+			if options.FirstPosition, err = app.findAuditStart(command.Context(), source.Shard, flags); err != nil {
+				return err
+			}
 			return app.runRanges(flags, options, func(options audit.Options) (*audit.Report, error) {
 				return audit.Export(command.Context(), source, arguments[1], options)
 			})
 		},
 	}
 	flags.addFlags(command.Flags())
+	addTimeFlag(command.Flags(), &flags.times.since, "since", "start at the last checkpoint before `TIME`: RFC 3339, or a date in UTC")
 	return command
 }

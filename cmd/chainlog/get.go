@@ -42,6 +42,7 @@ type shipmentState struct {
 	Holder       string          `json:"holder,omitempty"`
 	CustomsHold  bool            `json:"customs_hold"`
 	Holds        []openHold      `json:"holds"`
+	Claims       []custody.Claim `json:"claims,omitempty"`
 	HolderTime   time.Time       `json:"holder_time,omitzero"`
 	Container    string          `json:"container,omitempty"`
 	EventCount   uint64          `json:"event_count"`
@@ -62,8 +63,8 @@ func newGetCommand(app *application) *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			key := arguments[1]
-			if key == "" || len(key) > entry.MaxKeyBytes || !utf8.ValidString(key) {
-				return newUsageError("KEY has %d bytes; it must be 1 to %d bytes of UTF-8", len(key), entry.MaxKeyBytes)
+			if err := checkShipmentKey(key); err != nil {
+				return err
 			}
 			named, covered, err := app.resolveReadShards(command, arguments[0])
 			if err != nil {
@@ -74,8 +75,11 @@ func newGetCommand(app *application) *cobra.Command {
 				return err
 			}
 			shipment, err := reader.GetShipment(command.Context(), key)
+			if err != nil {
+				return app.retryAsOwn(err, func() error { return app.printOwnShipment(command.Context(), reader, key) })
+			}
 			var condition *uint64
-			if err == nil && len(named) == 1 {
+			if len(named) == 1 {
 				if condition = new(uint64); shipment != nil {
 					*condition, err = reader.GetCondition(command.Context(), key, shipment)
 				}
@@ -95,9 +99,22 @@ func (app *application) printShipment(key string, shipment *custody.Shipment, po
 		app.printResult(getResult{answerPositions: positions, Note: missingRowNote, IfLastPosition: condition}, "%s has no row at %s: %s", quoteUnprintable(key), positions.text, missingRowNote)
 		return
 	}
+	state, table := describeShipment(shipment)
+	if condition != nil && *condition != state.LastPosition {
+		table = append(table, []string{"  if_last_position", strconv.FormatUint(*condition, 10)})
+	}
+	for _, row := range shipment.Rows {
+		table = append(table, []string{"  stored in " + string(row.Shard), quoteUnprintable(row.Key)})
+	}
+	app.printResult(getResult{answerPositions: positions, Found: true, State: state, Rows: shipment.Rows, IfLastPosition: condition}, "%s at %s", quoteUnprintable(key), positions.text)
+	app.printTable(table)
+}
+
+// describeShipment returns the custody of a shipment for JSON output, and as a table.
+func describeShipment(shipment *custody.Shipment) (*shipmentState, [][]string) {
 	state := &shipmentState{
 		Holder: shipment.Holder, HolderTime: shipment.HolderTime, CustomsHold: shipment.IsOnCustomsHold, Holds: []openHold{}, Container: shipment.Container, LastShard: shipment.Shard,
-		EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: shipment.LastType,
+		EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: shipment.LastType, Claims: shipment.Claims,
 	}
 	if isEmbeddableJSON(shipment.LastPayload) {
 		state.LastPayload = shipment.LastPayload
@@ -113,18 +130,21 @@ func (app *application) printShipment(key string, shipment *custody.Shipment, po
 		table = append(table, []string{"    " + quoteUnprintable(cmp.Or(hold.Name, "(no name)")), fmt.Sprintf("on %s at position %d of %s, by %s",
 			quoteUnprintable(hold.Key), hold.Position, hold.Shard, appendAuthority(nil, hold.Grant, hold.Subject, hold.Issuers))})
 	}
+	for _, claim := range shipment.Claims {
+		table = append(table, []string{"  claim", fmt.Sprintf("for %s at position %d, by party %s", quoteUnprintable(claim.Holder), claim.Position, quoteUnprintable(claim.Party))})
+	}
 	table = append(table, [][]string{
 		{"  container", quoteUnprintable(cmp.Or(state.Container, "none"))},
 		{"  events", strconv.FormatUint(state.EventCount, 10)},
 		{"  last event", fmt.Sprintf("%s at position %d of %s", quoteUnprintable(state.LastType), state.LastPosition, state.LastShard)},
 		{"  last payload", quoteUnprintable(string(shipment.LastPayload))},
 	}...)
-	if condition != nil && *condition != state.LastPosition {
-		table = append(table, []string{"  if_last_position", strconv.FormatUint(*condition, 10)})
+	return state, table
+}
+
+func checkShipmentKey(key string) error {
+	if key == "" || len(key) > entry.MaxKeyBytes || !utf8.ValidString(key) {
+		return newUsageError("KEY has %d bytes; it must be 1 to %d bytes of UTF-8", len(key), entry.MaxKeyBytes)
 	}
-	for _, row := range shipment.Rows {
-		table = append(table, []string{"  stored in " + string(row.Shard), quoteUnprintable(row.Key)})
-	}
-	app.printResult(getResult{answerPositions: positions, Found: true, State: state, Rows: shipment.Rows, IfLastPosition: condition}, "%s at %s", quoteUnprintable(key), positions.text)
-	app.printTable(table)
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 const (
@@ -27,6 +28,7 @@ const (
 type grantSpec struct {
 	PublicKey string    `json:"public_key"`
 	Subject   string    `json:"subject"`
+	Party     string    `json:"party"`
 	Allow     commaList `json:"allow"`
 	Types     commaList `json:"types"`
 	Expires   string    `json:"expires"`
@@ -57,23 +59,29 @@ func newGrantCommand(app *application) *cobra.Command {
 		Use:   "grant SHARD --public-key KEY --subject NAME --allow PERMISSION,...",
 		Short: "Delegate authority to a key",
 		Long: `Grants a key part of the signing key's authority, and prints a receipt for each shard. Its position
-identifies the grant. Without --expires or --types, the grant has the issuer's. If the key already
+identifies the grant. Without --expires, --types or --party, it has the issuer's. If the key already
 holds the same grant from the signing key, its receipt is printed, so a command that failed in some
 shards can be run again. For a duration, a grant that expires up to 1% of it earlier is the same.
 
---from-file reads JSON lines with public_key, subject, allow, types, expires and depth. The flags
-give the values that a line omits.`,
+--from-file reads JSON lines with public_key, subject, party, allow, types, expires and depth. The
+flags give the values that a line omits.`,
 		Example: `  chainlog grant 'nl/*' --public-key $KEY --subject "Maas Brokers" --allow append,read,grant --expires 365d
   chainlog grant nl/rtm --from-file scanners.jsonl --allow append --types gate_,loaded --key-file broker.key
   chainlog grant nl/_registry --public-key $KEY --subject operator --allow configure --prepare grant.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("party") && spec.Party == "" {
+				return newUsageError("--party is empty; omit it, or name a party")
+			}
 			grants, err := app.readGrants(spec, inputPath)
 			if err != nil {
 				return err
 			}
 			shards, err := app.resolveShards(command.Context(), arguments[0])
 			if err != nil {
+				return err
+			}
+			if err := app.checkGrantFeatureLevel(command.Context(), shards, grants); err != nil {
 				return err
 			}
 			change := newGrantChange(shards, grants, preparePath)
@@ -86,7 +94,7 @@ give the values that a line omits.`,
 			} else {
 				err = app.runShardChange(command.Context(), change)
 			}
-			if err == nil && !app.isJSON && preparePath == "" && inputPath == "" && grants[0].Permissions != entry.PermissionRead {
+			if err == nil && !app.isJSON && preparePath == "" && inputPath == "" && !grants[0].Permissions.IsReadOnly() {
 				app.printNotice("The holder pins this grant with: chainlog accept '%s' --issuer %s --subject '%s'",
 					arguments[0], app.logClient.GetSigner().GetPublicKey(), strings.ReplaceAll(grants[0].Subject, "'", `'\''`))
 			}
@@ -96,7 +104,8 @@ give the values that a line omits.`,
 	flags := command.Flags()
 	flags.StringVar(&spec.PublicKey, "public-key", "", "the holder's public `KEY`, in hex")
 	flags.StringVar(&spec.Subject, "subject", "", "the holder's `NAME`, which views and auditors see")
-	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.AllPermissions.String())
+	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.KnownPermissions.String())
+	flags.StringVar(&spec.Party, "party", "", "act for `PARTY`: hand over only its shipments, and with read-own see their holds")
 	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow appending only event types with these `PREFIXES`; read applies to every type")
 	flags.StringVar(&spec.Expires, "expires", "", "expiry `TIME`: a duration such as 30d or 12h, a date, or an RFC 3339 time")
 	flags.IntVar(&spec.Depth, "depth", -1, "number `N` of further delegation levels (default 1 with the grant permission, else 0)")
@@ -155,6 +164,9 @@ func (app *application) readGrants(defaults grantSpec, path string) ([]client.Gr
 		if spec.Expires == "" && defaults.Expires != "" {
 			return errors.New("expires is empty, which would discard --expires; omit it, or give a time")
 		}
+		if spec.Party == "" && defaults.Party != "" {
+			return errors.New("party is empty, which would discard --party; omit it, or name a party")
+		}
 		if spec.Depth < 0 && defaults.Depth >= 0 {
 			return errors.New("depth is negative, which would discard --depth; omit it, or give a number from 0")
 		}
@@ -186,7 +198,7 @@ func (spec grantSpec) parse(now time.Time) (grant client.GrantRequest, err error
 	case grant.Permissions.Contains(entry.PermissionGrant):
 		grant.Depth = 1
 	}
-	grant.Subject = spec.Subject
+	grant.Subject, grant.Party = spec.Subject, epcis.NormalizeIdentifier(spec.Party)
 	for _, prefix := range spec.Types {
 		grant.TypePrefixes = append(grant.TypePrefixes, strings.TrimSpace(prefix))
 	}
@@ -244,11 +256,14 @@ func newGrantChange(shards []entry.ShardName, grants []client.GrantRequest, prep
 	}
 }
 
-// inheritLimits gives grant, where it has none, the expiry and types of the first issuer that can issue it.
+// inheritLimits gives grant, where it has none, the expiry, types and party of the first issuer that can issue it.
 func inheritLimits(grant entry.Grant, issuers []client.HeldGrant) entry.Grant {
 	for _, issuer := range issuers {
 		narrowed := grant
 		narrowed.ExpiresAt = cmp.Or(grant.ExpiresAt, issuer.ExpiresAt)
+		if grant.Party == "" || grant.Party == epcis.NormalizeIdentifier(issuer.Party) {
+			narrowed.Party = issuer.Party
+		}
 		if len(grant.TypePrefixes) == 0 && grant.Permissions.Contains(entry.PermissionAppend) {
 			narrowed.TypePrefixes = issuer.TypePrefixes
 		}

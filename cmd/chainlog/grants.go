@@ -20,6 +20,7 @@ type grantLine struct {
 	// Parent is null for the root keys.
 	Parent    *uint64         `json:"parent"`
 	Subject   string          `json:"subject"`
+	Party     string          `json:"party,omitempty"`
 	PublicKey entry.PublicKey `json:"public_key,omitzero"`
 	Roots     entry.Roots     `json:"roots,omitzero"`
 	Allow     []string        `json:"allow"`
@@ -90,7 +91,7 @@ func (app *application) printGrantTree(state *verifier.Verifier, now int64) {
 	var printSubtree func(grant *verifier.Grant, level int)
 	printSubtree = func(grant *verifier.Grant, level int) {
 		line := grantLine{
-			Shard: state.GetShardName(), Position: grant.Position, Subject: grant.Subject, PublicKey: grant.PublicKey, Roots: grant.Roots,
+			Shard: state.GetShardName(), Position: grant.Position, Subject: grant.Subject, Party: grant.Party, PublicKey: grant.PublicKey, Roots: grant.Roots,
 			Allow: grant.Permissions.ListNames(), Depth: grant.Depth, State: "live", RevokedAt: grant.RevokedAt,
 		}
 		text := describeRoots(grant.Roots)

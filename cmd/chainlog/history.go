@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -14,6 +16,7 @@ import (
 func newHistoryCommand(app *application) *cobra.Command {
 	var minPosition uint64
 	var allowIncomplete bool
+	var times timeRange
 	command := &cobra.Command{
 		Use:   "history SHARDS KEY",
 		Short: "Print the events of one key",
@@ -27,6 +30,9 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			ctx, key := command.Context(), arguments[1]
 			if key == "" {
 				return newUsageError("the key is empty")
+			}
+			if err := times.checkOrder(); err != nil {
+				return err
 			}
 			named, covered, err := app.resolveReadShards(command, arguments[0])
 			if err != nil {
@@ -49,31 +55,47 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				}
 				queries[shard] = client.Query{To: head.Size, AllowIncomplete: allowIncomplete}
 			}
-			links, err := app.findOtherHostLinks(ctx, covered, []string{key})
-			if err != nil {
-				return err
-			}
-			unlisted, err := app.findUnlistedSpellings(ctx, covered, queries, []string{key})
-			if err != nil {
-				return err
-			}
-			eventCount := 0
-			for event, err := range custody.ReadHistory(ctx, app.logClient, queries, slices.Concat(links, unlisted, []string{key})...) {
-				if err != nil {
-					return err
-				}
-				app.printHistoryEvent(event.Shard, &event.Record, event.Index, len(covered) > 1)
-				eventCount++
-			}
-			if eventCount == 0 {
+			hasEvents, err := app.printHistory(times.filterEvents(app.readHistory(ctx, covered, queries, key)), len(covered) > 1)
+			if err == nil && !hasEvents && times == (timeRange{}) {
 				app.printNotice("%s has no event with key %q", arguments[0], key)
 			}
-			return nil
+			return app.retryAsOwn(err, func() error {
+				_, err := app.printHistory(times.filterEvents(custody.ReadOwnHistory(ctx, app.logClient, queries, key)), len(covered) > 1)
+				if err == nil {
+					app.printNotice(ownEventsNote)
+				}
+				return err
+			})
 		},
 	}
+	times.addFlags(command.Flags())
 	addMinPositionFlag(command, &minPosition)
 	command.Flags().BoolVar(&allowIncomplete, "allow-incomplete", false, "accept one replica's list, which can omit events, while a shard has no majority")
 	return command
+}
+
+// readHistory is custody.ReadHistory for every stored spelling of key.
+func (app *application) readHistory(ctx context.Context, shards []entry.ShardName, queries map[entry.ShardName]client.Query, key string) iter.Seq2[custody.Event, error] {
+	var unlisted []string
+	links, err := app.findOtherHostLinks(ctx, shards, []string{key})
+	if err == nil {
+		unlisted, err = app.findUnlistedSpellings(ctx, shards, queries, []string{key})
+	}
+	if err != nil {
+		return func(yield func(custody.Event, error) bool) { yield(custody.Event{}, err) }
+	}
+	return custody.ReadHistory(ctx, app.logClient, queries, slices.Concat(links, unlisted, []string{key})...)
+}
+
+func (app *application) printHistory(events iter.Seq2[custody.Event, error], hasShardPrefix bool) (hasEvents bool, _ error) {
+	for event, err := range events {
+		if err != nil {
+			return false, err
+		}
+		app.printHistoryEvent(event.Shard, &event.Record, event.Index, hasShardPrefix)
+		hasEvents = true
+	}
+	return hasEvents, nil
 }
 
 func (app *application) printHistoryEvent(shard entry.ShardName, record *client.Record, index int, hasShardPrefix bool) {

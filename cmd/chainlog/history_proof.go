@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -27,14 +28,7 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(file)
-	if err != nil {
-		return err
-	}
-	if len(data) >= maxEvidenceBytes {
-		return entry.Errorf(entry.CodeLimitExceeded, "the proof has %d bytes, and the limit is %d; use --omit-content or 'chainlog audit --key'", len(data), maxEvidenceBytes)
-	}
-	if err := fileutil.WriteFile(flags.outputPath, append(data, '\n'), 0o600); err != nil {
+	if err := writeEvidenceFile(flags.outputPath, file, "use --omit-content or 'chainlog audit --key'"); err != nil {
 		return err
 	}
 	app.printResult(map[string]any{"shard": file.Shard, "event_count": len(result.Events), "head_size": file.Head.Size, "coverage": result.Coverage, "file": flags.outputPath},
@@ -43,6 +37,18 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 		app.printNotice("%s", describeCoverageGap(file, result.Coverage))
 	}
 	return nil
+}
+
+// writeEvidenceFile writes file as JSON, unless verify would refuse its size. remedy ends that error.
+func writeEvidenceFile(path string, file any, remedy string) error {
+	data, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	if len(data) >= maxEvidenceBytes {
+		return entry.Errorf(entry.CodeLimitExceeded, "the proof has %d bytes, and the limit is %d; %s", len(data), maxEvidenceBytes, remedy)
+	}
+	return fileutil.WriteFile(path, append(data, '\n'), 0o600)
 }
 
 func describeHistoryRanges(file *verifier.HistoryFile) string {
@@ -111,7 +117,7 @@ func checkHistoryKey(part *verifier.HistoryFile, expectedKey string) error {
 }
 
 func formatProvedHistory(file *verifier.HistoryFile, result *verifier.HistoryResult) map[string]any {
-	keys, events, tombstones := []any{}, []any{}, []any{}
+	keys := []any{}
 	for _, key := range file.Keys {
 		output := map[string]any{"key_hash": key.KeyHash}
 		if key.Key != nil {
@@ -119,6 +125,16 @@ func formatProvedHistory(file *verifier.HistoryFile, result *verifier.HistoryRes
 		}
 		keys = append(keys, output)
 	}
+	output := formatHistoryEntries(result)
+	maps.Copy(output, map[string]any{"coverage": result.Coverage, "shard": file.Shard, "head_size": file.Head.Size, "witnesses": append([]string{}, result.Witnesses...), "keys": keys})
+	if file.Predecessor != nil {
+		output["predecessor_head_size"] = file.Predecessor.Head.Size
+	}
+	return output
+}
+
+func formatHistoryEntries(result *verifier.HistoryResult) map[string]any {
+	events, tombstones := []any{}, []any{}
 	for _, event := range result.Events {
 		events = append(events, map[string]any{
 			"shard": event.Shard, "position": event.Position, "index": event.Index, "chain_hash": event.ChainHash, "timestamp": string(appendTimestamp(nil, event.Timestamp)),
@@ -128,14 +144,7 @@ func formatProvedHistory(file *verifier.HistoryFile, result *verifier.HistoryRes
 	for _, tombstone := range result.Tombstones {
 		tombstones = append(tombstones, formatProvedEntry(tombstone))
 	}
-	output := map[string]any{
-		"valid": true, "coverage": result.Coverage, "shard": file.Shard, "head_size": file.Head.Size, "witnesses": append([]string{}, result.Witnesses...),
-		"keys": keys, "event_count": len(events), "events": events, "tombstones": tombstones,
-	}
-	if file.Predecessor != nil {
-		output["predecessor_head_size"] = file.Predecessor.Head.Size
-	}
-	return output
+	return map[string]any{"valid": true, "event_count": len(events), "events": events, "tombstones": tombstones}
 }
 
 func (app *application) printProvedHistory(file *verifier.HistoryFile, result *verifier.HistoryResult) {
@@ -154,8 +163,15 @@ func (app *application) printProvedHistory(file *verifier.HistoryFile, result *v
 	if len(result.Witnesses) > 0 {
 		app.printText("Cosigned by: %s", strings.Join(result.Witnesses, ", "))
 	}
+	app.printHistoryEntries(result)
+}
+
+func (app *application) printHistoryEntries(result *verifier.HistoryResult) {
 	printLine := func(proved *verifier.ProvedEntry, description string) {
 		var grants []string
+		if proved.Entry.IsRetentionTombstone() {
+			grants = []string{"the retention policy, which only an audit checks"}
+		}
 		for _, grant := range slices.Backward(proved.Authority) {
 			grants = append(grants, fmt.Sprintf("%q (grant %d)", grant.Subject, grant.Position))
 		}

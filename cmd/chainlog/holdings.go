@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
 type holdingsResult struct {
@@ -25,13 +26,24 @@ func needsBase64(key string) bool {
 }
 
 func newHoldingsResult(reader *custody.Reader, holdings custody.Holdings) holdingsResult {
-	result := holdingsResult{answerPositions: newAnswerPositions(reader), Keys: append([]string{}, holdings.Keys...), Truncated: holdings.IsTruncated}
-	if slices.ContainsFunc(holdings.Keys, needsBase64) {
-		for _, key := range holdings.Keys {
-			result.KeysBase64 = append(result.KeysBase64, []byte(key))
+	return holdingsResult{newAnswerPositions(reader), append([]string{}, holdings.Keys...), listRawKeys(holdings.Keys), holdings.IsTruncated}
+}
+
+// listRawKeys returns all of keys if one needs base64, and otherwise nil.
+func listRawKeys(keys []string) (rawKeys [][]byte) {
+	if slices.ContainsFunc(keys, needsBase64) {
+		for _, key := range keys {
+			rawKeys = append(rawKeys, []byte(key))
 		}
 	}
-	return result
+	return rawKeys
+}
+
+func checkParty(party string) error {
+	if party == "" || !utf8.ValidString(party) {
+		return newUsageError("PARTY is %q; it must be non-empty UTF-8", party)
+	}
+	return nil
 }
 
 func newHoldingsCommand(app *application) *cobra.Command {
@@ -45,8 +57,8 @@ func newHoldingsCommand(app *application) *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			party := arguments[1]
-			if party == "" || !utf8.ValidString(party) {
-				return newUsageError("PARTY is %q; it must be non-empty UTF-8", party)
+			if err := checkParty(party); err != nil {
+				return err
 			}
 			after, err := parseAfterKey(afterKey, afterBase64)
 			if err != nil {
@@ -57,6 +69,10 @@ func newHoldingsCommand(app *application) *cobra.Command {
 				return err
 			}
 			holdings, err := reader.ListHoldings(command.Context(), party, after, int(limit))
+			err = app.retryAsOwn(err, func() (err error) {
+				holdings, err = reader.Source.(viewservice.Source).ListOwnHoldings(command.Context(), reader.Queries, party, after, int(limit))
+				return err
+			})
 			if err != nil {
 				return err
 			}

@@ -23,7 +23,7 @@ a node's key as a CA. Trust it only for connections to chainlog: it vouches for 
 			if err != nil {
 				return asUsageError(err)
 			}
-			encoded, err := transport.NewAnchorCertificate(signer.GetPrivateKey())
+			encoded, err := transport.NewAnchorCertificate(signer.GetCryptoSigner())
 			if err != nil {
 				return err
 			}

@@ -65,6 +65,7 @@ func (app *application) printTable(rows [][]string) {
 func (app *application) writeOutput(lines []byte) {
 	app.outputMutex.Lock()
 	defer app.outputMutex.Unlock()
+	app.hasOutput = true
 	_, _ = app.stdout.Write(lines) // flushOutput reports the error.
 }
 

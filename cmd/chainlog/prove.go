@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,13 +17,14 @@ type proveFlags struct {
 	outputPath  string
 	omitContent bool
 	isPortOnly  bool
+	isJourney   bool
 }
 
 func newProveCommand(app *application) *cobra.Command {
 	var flags proveFlags
 	command := &cobra.Command{
-		Use:   "prove SHARD (POSITION | --key KEY) --output FILE",
-		Short: "Write an offline proof of one entry, or of a key's complete history",
+		Use:   "prove SHARD (POSITION | --key KEY [--with-containers]) --output FILE",
+		Short: "Write an offline proof of one entry, of a key's history, or of a journey",
 		Long: `Writes a JSON file with the entry, its delegation path to the country's root keys, evidence that
 the grant was live, and the signed head. For erased content it has the tombstone and its authority.
 
@@ -30,8 +32,11 @@ The evidence comes from a checkpoint after the entry. If there is none yet, the 
 
 With --key, the file has all of the key's events and tombstones up to the latest head, their delegation
 paths, and a majority's signatures that there are no others. It has no other key's content. A port's
-file also has the key's history in the country's shard, which took the port's earlier events.`,
-		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog prove nl/rtm --key CSQU3054383 --output proof.json\n  chainlog verify proof.json --trust trust.json",
+file also has the key's history in the country's shard, which took the port's earlier events.
+
+With --with-containers, SHARD may also be 'nl/*' or a comma-separated list, and the file has the
+histories of the key and of every container that it has been in, in each of those shards.`,
+		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog prove nl/rtm --key CSQU3054383 --output proof.json\n  chainlog prove 'nl/*,be/*' --key CSQU3054383 --with-containers --output proof.json\n  chainlog verify proof.json --trust trust.json",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := fileutil.CheckOutputPath(flags.outputPath, nil); err != nil {
@@ -44,6 +49,12 @@ file also has the key's history in the country's shard, which took the port's ea
 				return newUsageError("--output FILE is required")
 			case hasPosition && flags.isPortOnly:
 				return newUsageError("--port-only goes with --key")
+			case flags.isJourney && (hasPosition || flags.isPortOnly || flags.omitContent):
+				return newUsageError("--with-containers goes with --key, and excludes --port-only and --omit-content")
+			case flags.isJourney:
+				return app.writeJourneyProof(command, arguments[0], flags)
+			case !hasPosition && strings.ContainsAny(arguments[0], "*,"):
+				return newUsageError("SHARD is %q; a proof of several shards needs --with-containers", arguments[0])
 			case !hasPosition:
 				return app.writeHistoryProof(command.Context(), arguments[0], flags)
 			}
@@ -54,6 +65,7 @@ file also has the key's history in the country's shard, which took the port's ea
 	command.Flags().StringVar(&flags.outputPath, "output", "", "proof `FILE` to write")
 	command.Flags().BoolVar(&flags.omitContent, "omit-content", false, "leave out event keys and payloads, so that the proof may leave the country")
 	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "with --key, leave out a port's earlier events in its country's shard")
+	command.Flags().BoolVar(&flags.isJourney, "with-containers", false, "with --key, prove its journey: all named shards, and all its containers")
 	flags.trust.addWitnessFlags(command.Flags())
 	return command
 }

@@ -30,8 +30,9 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
                                     the first event may have "if_last_position"
   GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
                                     resume with after=POSITION:CHAIN_HASH in place of from
+  GET  /v1/watch?shard=S&key=K      the current state and then each change, one a line; or with party=P
   GET  /v1/read?shard=S             also from, after, to and min_position
-  GET  /v1/get?shard=S&key=K        also /v1/history, and /v1/holdings with party; all take min_position`,
+  GET  /v1/get?shard=S&key=K        also /v1/history, /v1/holds, and /v1/holdings with party; all take min_position`,
 		Example: `  chainlog proxy --listen 127.0.0.1:7600
   curl -H "Authorization: Bearer $(cat .chainlog-proxy/token)" 'http://127.0.0.1:7600/v1/get?shard=nl/rtm&key=CSQU3054383'`,
 		Args: cobra.NoArgs,

@@ -29,10 +29,12 @@ type readRoute struct {
 
 var readRoutes = map[string]readRoute{
 	"/v1/get":       {newGetCommand, []string{"shard", "key"}, []string{"min_position"}, false},
-	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position"}, false},
+	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position", "since", "until"}, false},
 	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after", "after_base64"}, false},
-	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to"}, false},
+	"/v1/holds":     {newHoldsCommand, []string{"shard"}, []string{"min_position", "older_than"}, false},
+	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to", "since", "until"}, false},
 	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after"}, true},
+	"/v1/watch":     {newWatchCommand, []string{"shard"}, []string{"key", "party"}, true},
 }
 
 // parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.
@@ -72,7 +74,7 @@ func (h *proxyHandler) serveRead(writer http.ResponseWriter, request *http.Reque
 	}
 	err := route.runCommand(app, request, body)
 	if err == nil && route.isSubscription {
-		err = entry.Errorf(entry.CodeUnavailable, "the proxy is stopping; subscribe again after the last entry")
+		err = entry.Errorf(entry.CodeUnavailable, "the proxy is stopping; watch again, or subscribe after the last entry")
 	}
 	if err == nil {
 		_ = app.flushOutput() // It fails only if the caller has left.
@@ -101,24 +103,28 @@ func (r readRoute) runCommand(app *application, request *http.Request, body *res
 		arguments = append(arguments, query.Get(name))
 		query.Del(name)
 	}
-	if r.isSubscription {
+	if r.isSubscription && command.Flags().Lookup("follow") != nil {
 		query.Set("follow", "true")
 	}
 	for name := range query {
 		if err := command.Flags().Set(strings.ReplaceAll(name, "_", "-"), query.Get(name)); err != nil {
-			return newUsageError("parameter %s is %.40q; expected a decimal number", name, query.Get(name))
+			return newUsageError("parameter %s is %.40q; expected a decimal number, or for since and until an RFC 3339 time", name, query.Get(name))
 		}
 	}
 	if r.isSubscription {
-		app.acceptSubscription = func(shard entry.ShardName) error { return app.sendSubscriptionStatus(request.Context(), shard, body) }
+		app.acceptSubscription = func(shard entry.ShardName, isAuthorized bool) error {
+			return app.sendSubscriptionStatus(request.Context(), shard, isAuthorized, body)
+		}
 	}
 	return command.RunE(command, arguments)
 }
 
 // sendSubscriptionStatus does not wait for the first entry, which may be hours away.
-func (app *application) sendSubscriptionStatus(ctx context.Context, shard entry.ShardName, body *responseStream) error {
-	if err := app.logClient.CheckReadPermission(ctx, shard); entry.GetCode(err) == entry.CodePermissionDenied && !shard.IsRegistry() {
-		return err
+func (app *application) sendSubscriptionStatus(ctx context.Context, shard entry.ShardName, isAuthorized bool, body *responseStream) error {
+	if !isAuthorized && !shard.IsRegistry() {
+		if err := app.logClient.CheckReadPermission(ctx, shard); entry.GetCode(err) == entry.CodePermissionDenied {
+			return err
+		}
 	}
 	_, err := body.Write(nil)
 	return err

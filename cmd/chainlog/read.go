@@ -26,6 +26,7 @@ type readOptions struct {
 	after       client.Cursor
 	minPosition uint64
 	isFollowing bool
+	times       timeRange
 	node        string
 }
 
@@ -62,7 +63,8 @@ restore has lost that entry, it exits with 5.`,
 			if err != nil {
 				return err
 			}
-			err = app.readShard(command.Context(), shard, options)
+			err = app.readTimeRange(command.Context(), shard, options)
+			err = app.retryAsOwn(err, func() error { return app.readOwnEntries(command.Context(), shard, options) })
 			if options.isFollowing && entry.GetCode(err) == entry.CodeCanceled {
 				return nil
 			}
@@ -75,6 +77,7 @@ restore has lost that entry, it exits with 5.`,
 	flags.Uint64Var(&options.to, "to", 0, "last `POSITION` to print (default: the head)")
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep printing new entries until interrupted")
 	flags.StringVar(&options.node, "node", "", "read only from the replica on this `NODE`")
+	options.times.addFlags(flags)
 	addMinPositionFlag(command, &options.minPosition)
 	return command
 }
@@ -116,7 +119,7 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 	}
 	defer consumer.Close()
 	if app.acceptSubscription != nil {
-		if err := app.acceptSubscription(shard); err != nil {
+		if err := app.acceptSubscription(shard, false); err != nil {
 			return err
 		}
 	}

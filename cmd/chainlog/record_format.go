@@ -54,6 +54,9 @@ func appendRecordMembers(line []byte, record *client.Record) []byte {
 	line = append(append(line, `","kind":"`...), record.Entry.Kind.String()...)
 	line = appendTimestamp(append(line, `","timestamp":"`...), record.Timestamp)
 	line = strconv.AppendUint(append(line, `","grant":`...), record.Entry.Grant, 10)
+	if record.Party != "" {
+		line = appendJSONString(append(line, `,"party":`...), record.Party)
+	}
 	if record.Subject != "" {
 		line = appendJSONString(append(line, `,"subject":`...), record.Subject)
 		line = append(line, `,"issuers":[`...)
@@ -156,6 +159,14 @@ func getEntryDetails(content *entry.Entry) any {
 		return content.Rotate
 	case entry.KindTombstone:
 		return content.Tombstone
+	case entry.KindLegalHold:
+		return content.LegalHold
+	case entry.KindReleaseHold:
+		return content.ReleaseHold
+	case entry.KindRetention:
+		return content.Retention
+	case entry.KindCutoff:
+		return content.Cutoff
 	case entry.KindAttest:
 		return content.Attest
 	case entry.KindEpoch:

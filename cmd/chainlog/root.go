@@ -47,7 +47,9 @@ type application struct {
 	unconfirmedWildcard *unconfirmedWildcard
 	// proxyCursors is set for a request of the proxy, and acceptSubscription for one that follows a shard.
 	proxyCursors       *proxy.CursorStore
-	acceptSubscription func(entry.ShardName) error
+	acceptSubscription func(shard entry.ShardName, isAuthorized bool) error
+	// hasOutput reports a call of writeOutput.
+	hasOutput bool
 	// sharedViewClient, if set, keeps connections to views across the invocations of one process.
 	sharedViewClient *viewservice.Client
 }
@@ -89,10 +91,10 @@ func addCommands(root *cobra.Command, app *application) {
 		newDemoCommand(app), newDevCommand(app), newVersionCommand(app))
 	addCommandGroup(root, "Writing and reading the log:",
 		newAppendCommand(app), newCompactCommand(app), newEraseCommand(app), newHistoryCommand(app),
-		newProxyCommand(app), newReadCommand(app))
+		newLegalHoldCommand(app), newProxyCommand(app), newReadCommand(app), newRetentionCommand(app))
 	addCommandGroup(root, "Views:",
 		newCheckpointCommand(app), newCheckpointsCommand(app), newDigestCommand(app), newGetCommand(app),
-		newHoldingsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app))
+		newHoldingsCommand(app), newHoldsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app), newWatchCommand(app))
 	addCommandGroup(root, "Keys and authority:",
 		newGrantCommand(app), newGrantsCommand(app), newKeyCommand(app), newRevokeCommand(app),
 		newRotateCommand(app), newAcceptCommand(app), newSignCommand(app), newSubmitCommand(app))

@@ -34,7 +34,9 @@ Use --dry-run to read the entries before you sign.`,
 				if err != nil {
 					return err
 				}
-				proposal.Sign(signer)
+				if err := proposal.Sign(signer); err != nil {
+					return err
+				}
 				if err := client.SaveProposal(arguments[0], proposal); err != nil {
 					return err
 				}

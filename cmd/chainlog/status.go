@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,12 +22,13 @@ const (
 )
 
 func newStatusCommand(app *application) *cobra.Command {
-	var isCheck, isWaiting bool
+	var isCheck, isWaiting, printsAll bool
 	command := &cobra.Command{
 		Use:   "status [SHARD]",
-		Short: "Show each shard's leader, position and replicas, and what is wrong",
-		Long: `Asks every node for its state, and prints each shard's leader, position, chain hash and replicas, then
-each problem with what to do about it. The figures are the nodes' own, and are not verified.`,
+		Short: "Show what is wrong, and each shard's leader, position and replicas",
+		Long: `Asks every node for its state, and prints the problems with what to do about them, causes first. Then it
+prints each shard's leader, position, chain hash and replicas. While there is a problem, it shortens
+both lists unless --all or --json is given. The figures are the nodes' own, and are not verified.`,
 		Example: `  chainlog status
   chainlog status 'nl/*' --check`,
 		Args: cobra.MaximumNArgs(1),
@@ -42,12 +41,13 @@ each problem with what to do about it. The figures are the nodes' own, and are n
 			if err != nil {
 				return err
 			}
-			if problemCount := app.printStatuses(statuses); isCheck && problemCount > 0 || isWaiting && findAwaitedProblem(statuses) != "" {
+			if problemCount := app.printStatuses(statuses, printsAll); isCheck && problemCount > 0 || isWaiting && findAwaitedProblem(statuses) != "" {
 				return markReported(entry.Errorf(entry.CodeNotReady, "status found %d problems", problemCount), exitFailure)
 			}
 			return nil
 		},
 	}
+	command.Flags().BoolVar(&printsAll, "all", false, "list every problem and every shard")
 	command.Flags().BoolVar(&isCheck, "check", false, "exit with 1 if there is a problem")
 	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem but no_usable_snapshot, log_time_ahead and store_not_owned, for at most --timeout (default 24h)")
 	return command
@@ -136,51 +136,4 @@ func newUnavailableStatus(country string, err error) operator.ShardStatus {
 	return operator.ShardStatus{Shard: entry.GetRegistryName(country), Replicas: []operator.ReplicaStatus{}, Problems: []operator.Problem{{
 		Code: string(cause.Code), Message: cause.Message, Remedy: fmt.Sprintf("start the nodes of %s, or correct its seeds in the configuration", country),
 	}}}
-}
-
-// printStatuses returns the number of distinct problems.
-func (app *application) printStatuses(statuses []operator.ShardStatus) int {
-	rows := [][]string{{"SHARD", "LEADER", "POSITION", "CHAIN HASH", "REPLICAS"}}
-	var problems []operator.Problem
-	for _, status := range statuses {
-		app.printJSON(status)
-		if status.Shard.IsRegistry() && status.Leader == "" {
-			app.printNotice("warning: %s has no leader, so %s/* may have shards that no reachable node knows", status.Shard, status.Shard.GetCountry())
-		}
-		var replicas []string
-		for _, replica := range status.Replicas {
-			text := replica.Name + " " + replica.State
-			if replica.Lag > 0 {
-				text += fmt.Sprintf(" (lag %d)", replica.Lag)
-			}
-			replicas = append(replicas, text)
-		}
-		rows = append(rows, []string{string(status.Shard), cmp.Or(status.Leader, "-"), fmt.Sprint(status.Position), status.ChainHash.String()[:16], strings.Join(replicas, ", ")})
-		for _, problem := range status.Problems {
-			if !slices.Contains(problems, problem) {
-				problems = append(problems, problem)
-			}
-		}
-	}
-	app.printTable(rows)
-	for _, problem := range problems {
-		app.printText("\n%s: %s\n  What to do: %s", problem.Code, problem.Message, problem.Remedy)
-	}
-	for _, status := range statuses {
-		if status.Overload != nil {
-			app.printOverload(status)
-		}
-		if status.Upgrade != nil {
-			app.printFeatureLevel(*status.Upgrade, maxClientsInStatus)
-		}
-	}
-	return len(problems)
-}
-
-func (app *application) printOverload(status operator.ShardStatus) {
-	const maxGrantCount = 5
-	app.printText("\n%s is overloaded: backlogs wait at %s. Its largest users:", status.Shard, strings.Join(status.Overload.Nodes, ", "))
-	for _, load := range status.Overload.Grants[:min(len(status.Overload.Grants), maxGrantCount)] {
-		app.printText("  grant %d %q: %d events/s", load.Grant, load.Subject, load.EventsPerSecond)
-	}
 }

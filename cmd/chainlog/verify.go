@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,8 @@ type verifyFlags struct {
 	receiptPath string
 	key         string
 	isPortOnly  bool
+	shards      string
+	minHeadTime time.Time
 }
 
 func newVerifyCommand(app *application) *cobra.Command {
@@ -32,7 +35,8 @@ func newVerifyCommand(app *application) *cobra.Command {
 		Use:   "verify FILE",
 		Short: "Check a proof, fork evidence or saved receipts",
 		Long: `Checks a file from 'chainlog prove', or fork evidence from a consumer, with no network. It prints the
-entry and its chain of authority.
+entry and its chain of authority. For a journey it prints each shard's time, the holder and the holds,
+and exits with 5 if a shard, a container or an event is missing.
 
 FILE may also hold receipts: the output of 'chainlog append --json'. They are checked against the
 cluster's signed heads. To check one offline, pass it as --receipt with the proof of its position.`,
@@ -48,6 +52,8 @@ cluster's signed heads. To check one offline, pass it as --receipt with the proo
 	command.Flags().StringVar(&flags.receiptPath, "receipt", "", "also check that the proof matches a receipt in this `FILE`")
 	command.Flags().StringVar(&flags.key, "key", "", "also check that FILE is the history of this event `KEY`")
 	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "accept a port's history that lacks the earlier events in its country's shard")
+	command.Flags().StringVar(&flags.shards, "shards", "", "`SHARDS` that a journey must have (default: every shard of its countries)")
+	addTimeFlag(command.Flags(), &flags.minHeadTime, "as-of", "refuse a journey with a head from before `TIME`: RFC 3339, or a date in UTC")
 	flags.trust.addWitnessFlags(command.Flags())
 	return command
 }
@@ -69,10 +75,14 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	}
 	_ = json.NewDecoder(bytes.NewReader(data)).Decode(&first) // verifyProof reports a file that is not JSON.
 	isReceipts := first.Format == "" && (first.Outcome != "" || first.ChainHash != nil)
-	if flags.receiptPath != "" && (isReceipts || first.Format == verifier.FormatFork || first.Format == verifier.FormatHistory) {
+	isJourney := first.Format == verifier.FormatJourney
+	if flags.receiptPath != "" && (isReceipts || isJourney || first.Format == verifier.FormatFork || first.Format == verifier.FormatHistory) {
 		return newUsageError("--receipt goes with the proof of an entry, and %s is not one", path)
 	}
-	if (flags.key != "" || flags.isPortOnly) && first.Format != verifier.FormatHistory {
+	if (flags.shards != "" || !flags.minHeadTime.IsZero()) && !isJourney {
+		return newUsageError("--shards or --as-of goes with a file from 'chainlog prove --with-containers', and %s is not one", path)
+	}
+	if (flags.key != "" && !isJourney || flags.isPortOnly) && first.Format != verifier.FormatHistory {
 		return newUsageError("--key or --port-only goes with a file from 'chainlog prove --key', and %s is not one", path)
 	}
 	if isReceipts {
@@ -88,6 +98,8 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	case verifier.FormatHistory:
 		trust.AllowPortOnly = flags.isPortOnly
 		return app.verifyHistory(data, trust, flags.key)
+	case verifier.FormatJourney:
+		return app.verifyJourney(ctx, data, trust, flags)
 	case verifier.FormatReceipt:
 		return app.verifyReceiptFile(data, trust, flags.receiptPath)
 	}

@@ -25,6 +25,10 @@ at least position N (0 accepts any). Exits with 3 if no view gets there within -
 // addViewQueryFlags adds the flags that newViewQuery reads.
 func addViewQueryFlags(command *cobra.Command) {
 	command.Flags().Uint64("min-position", 0, "wait until the view reflects `POSITION`")
+	addViewFlag(command)
+}
+
+func addViewFlag(command *cobra.Command) {
 	command.Flags().String("view", "", "`ADDRESS` of the view (default: those of the country in the configuration)")
 }
 
@@ -32,18 +36,28 @@ func (app *application) newViewClient() *viewservice.Client {
 	return &viewservice.Client{Log: app.logClient, Timeout: app.timeout}
 }
 
+// listViewAddresses returns the value of --view, or else the configured views of shard's country.
+func (app *application) listViewAddresses(command *cobra.Command, shard entry.ShardName) ([]string, error) {
+	if address := command.Flags().Lookup("view").Value.String(); address != "" {
+		return []string{address}, nil
+	}
+	config, err := app.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	addresses := config.Countries[shard.GetCountry()].Views
+	if len(addresses) == 0 {
+		return nil, newUsageError("%s lists no view of country %s; give --view ADDRESS", app.getConfigPath(), shard.GetCountry())
+	}
+	return addresses, nil
+}
+
 // newViewQuery returns the query of one shard.
 func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardName) (query viewservice.Query, err error) {
 	flags := command.Flags()
-	query = viewservice.Query{Shard: shard, Addresses: []string{flags.Lookup("view").Value.String()}}
-	if query.Addresses[0] == "" {
-		config, err := app.loadConfig()
-		if err != nil {
-			return query, err
-		}
-		if query.Addresses = config.Countries[shard.GetCountry()].Views; len(query.Addresses) == 0 {
-			return query, newUsageError("%s lists no view of country %s; give --view ADDRESS", app.getConfigPath(), shard.GetCountry())
-		}
+	query.Shard = shard
+	if query.Addresses, err = app.listViewAddresses(command, shard); err != nil {
+		return query, err
 	}
 	if !flags.Changed("min-position") {
 		head, err := app.getCurrentHead(command.Context(), shard, 0)

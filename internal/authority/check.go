@@ -90,7 +90,9 @@ func (s *State) CheckAction(grant *Grant, e *entry.Entry, position uint64, times
 		return grant.checkPermission(entry.PermissionErase)
 	case entry.KindAttest:
 		return grant.checkAttestation(e.Attest, position)
-	case entry.KindConfigure:
+	case entry.KindReleaseHold, entry.KindRetention:
+		return grant.checkPermission(entry.PermissionConfigure | entry.PermissionErase)
+	case entry.KindConfigure, entry.KindLegalHold:
 		return grant.checkPermission(entry.PermissionConfigure)
 	case entry.KindSplit:
 		if grant.Parent != entry.RootGrant {

@@ -147,20 +147,28 @@ func (s *State) addRevocation(revocation *Revocation) {
 	s.revocationBytes += maxFactHeaderBytes + len(revocation.Data) + len(revocation.signerPaths)*len(entry.Hash{})
 }
 
-// NeedsNewSignature reports whether a revocation whose signer has been replaced in the shard
-// would otherwise have ended a live grant that no other revocation of the key covers.
+// NeedsNewSignature reports whether a revocation whose signer has been replaced in the shard would otherwise have
+// ended a live grant that no recorded revocation of the key covers. One with other FormerKeys covers other grants.
 func (s *State) NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool {
-	return slices.ContainsFunc(s.listDependentGrants(revocation), func(grant *Grant) bool {
-		wasSigner := func(ancestor *Grant) bool {
-			return ancestor.PublicKey == revocation.Signer || s.hasFormerKey(ancestor, revocation.Signer)
-		}
-		coversGrant := func(other *Revocation) bool {
-			isCovered, _ := s.GetCoverage(other, grant.Parent)
-			return isCovered
-		}
-		return grant.IsLive(timestamp) && (revocation.Signer == revocation.PublicKey || slices.ContainsFunc(s.ListPath(grant.Parent), wasSigner)) &&
-			!slices.ContainsFunc(s.revocationsByKey[revocation.PublicKey], coversGrant)
+	grants := slices.DeleteFunc(s.listDependentGrants(revocation), func(grant *Grant) bool {
+		return !grant.IsLive(timestamp) || revocation.Signer != revocation.PublicKey && !s.WasBelowKey(grant, revocation.Signer)
 	})
+	for _, other := range s.revocationsByKey[revocation.PublicKey] {
+		if len(grants) == 0 {
+			break
+		}
+		isCovered := map[*Grant]bool{}
+		for _, grant := range s.listDependentGrants(&other.RevokeKey) {
+			isCovered[grant], _ = s.GetCoverage(other, grant.Parent)
+		}
+		grants = slices.DeleteFunc(grants, func(grant *Grant) bool { return isCovered[grant] })
+	}
+	return len(grants) > 0
+}
+
+// WasBelowKey reports whether key is the current key or a former key of an ancestor of grant.
+func (s *State) WasBelowKey(grant *Grant, key entry.PublicKey) bool {
+	return slices.ContainsFunc(s.ListPath(grant.Parent), func(ancestor *Grant) bool { return ancestor.PublicKey == key || s.hasFormerKey(ancestor, key) })
 }
 
 // CheckReinstatement is the check of a reinstate entry that a subset of the log cannot make.

@@ -26,7 +26,7 @@ const (
 // computeMaxBytes bounds the grant's encoded size, whatever its sequence numbers and revocation become.
 func (g *Grant) computeMaxBytes() int64 {
 	const fixedBytes, prefixHeaderBytes = 96, 3
-	size := fixedBytes + len(g.Subject) + len(g.Roots.Keys)*len(entry.PublicKey{}) + len(g.Streams)*maxStreamBytes + len(g.Rotations)*maxRotationBytes
+	size := fixedBytes + len(g.Subject) + prefixHeaderBytes*min(len(g.Party), 1) + len(g.Party) + len(g.Roots.Keys)*len(entry.PublicKey{}) + len(g.Streams)*maxStreamBytes + len(g.Rotations)*maxRotationBytes
 	for _, prefix := range g.TypePrefixes {
 		size += prefixHeaderBytes + len(prefix)
 	}

@@ -109,7 +109,7 @@ func sortByPosition(grants []*Grant) []*Grant {
 // HasPermission reports whether key holds a grant with permission that is live at timestamp.
 func (s *State) HasPermission(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
 	return slices.ContainsFunc(s.byKey[key], func(grant *Grant) bool {
-		return grant.IsLive(timestamp) && grant.Permissions.Contains(permission)
+		return grant.IsLive(timestamp) && grant.Permissions.AddImplied().Contains(permission)
 	})
 }
 

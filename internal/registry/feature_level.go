@@ -14,6 +14,12 @@ func (s *State) GetFeatureLevel() entry.FeatureLevel {
 // IsUpgraded reports whether an entry after the genesis has raised the feature level.
 func (s *State) IsUpgraded() bool { return s.isUpgraded }
 
+// HasHadInitialLevel reports whether the country may have stored entries at entry.FeatureLevelInitial, which
+// admits any spelling of a key and flattened copies of grants.
+func (s *State) HasHadInitialLevel() bool {
+	return s.GetFeatureLevel() == entry.FeatureLevelInitial || s.isUpgraded
+}
+
 // RequireFeatureLevel returns CodeUnsupportedVersion if the country is below level. operation names what needs it.
 func (s *State) RequireFeatureLevel(level entry.FeatureLevel, operation string) error {
 	if s.GetFeatureLevel() >= level {

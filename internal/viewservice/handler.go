@@ -43,6 +43,10 @@ func NewHandler(logClient *client.Client, v *view.View) http.Handler {
 	return mux
 }
 
+func getWaitDuration(query *api.ViewQuery) time.Duration {
+	return cmp.Or(min(time.Duration(query.GetWaitMs())*time.Millisecond, maxWait), view.DefaultReadTimeout)
+}
+
 // serveQuery authorizes the caller and calls read with a context that ends after the query's wait.
 func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
 	shard, err := entry.ParseShardName(query.GetShard())
@@ -53,7 +57,7 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 	if peer.PublicKey == (entry.PublicKey{}) {
 		return nil, entry.Errorf(entry.CodeUnauthenticated, "reading shard %s needs a client certificate of an Ed25519 key with the read permission", shard)
 	}
-	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(min(time.Duration(query.GetWaitMs())*time.Millisecond, maxWait), view.DefaultReadTimeout))
+	waitContext, cancel := context.WithTimeout(ctx, getWaitDuration(query))
 	defer cancel()
 	// The first check follows the wait, so that a caller can wait for its own grant.
 	// The second follows the read, so that no answer reflects an entry after a revocation.
@@ -96,6 +100,13 @@ func (h handler) readCoveredShards(ctx context.Context, shard entry.ShardName, r
 }
 
 func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer transport.Peer) error {
+	if err := h.checkNetwork(ctx, shard, peer); err != nil {
+		return err
+	}
+	return h.view.CheckReadPermission(ctx, shard, peer.PublicKey)
+}
+
+func (h handler) checkNetwork(ctx context.Context, shard entry.ShardName, peer transport.Peer) error {
 	registry, err := h.client.GetCachedRegistry(ctx, shard.GetCountry())
 	if err != nil {
 		return err
@@ -103,7 +114,7 @@ func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer 
 	if !registry.AllowsAddress(peer.Address) {
 		return entry.Errorf(entry.CodeNetworkNotAllowed, "country %s serves no records to address %s", shard.GetCountry(), peer.Address)
 	}
-	return h.view.CheckReadPermission(ctx, shard, peer.PublicKey)
+	return nil
 }
 
 func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error) {
@@ -114,26 +125,9 @@ func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.G
 			shipment, response.Position, err = custody.GetShipment(ctx, h.view, shard, request.Msg.Key, request.Msg.Query.MinPosition)
 			return err
 		})
-		if shipment != nil {
-			response.Shipment = &api.Shipment{
-				Holder: replaceInvalidUTF8(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: replaceInvalidUTF8(shipment.Container),
-				EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: replaceInvalidUTF8(shipment.LastType), LastPayload: shipment.LastPayload,
-				Holds: encodeHolds(shipment.Holds),
-			}
-		}
+		response.Shipment = encodeShipment(shipment)
 		return response, err
 	})
-}
-
-func encodeHolds(holds []custody.Hold) (messages []*api.Hold) {
-	for _, hold := range holds {
-		message := &api.Hold{Name: replaceInvalidUTF8(hold.Name), Key: replaceInvalidUTF8(hold.Key), Position: hold.Position}
-		for _, grant := range append([]entry.Issuer{{Grant: hold.Grant, Subject: hold.Subject}}, hold.Issuers...) {
-			message.Authority = append(message.Authority, &api.GrantSubject{Grant: grant.Grant, Subject: replaceInvalidUTF8(grant.Subject)})
-		}
-		messages = append(messages, message)
-	}
-	return messages
 }
 
 // replaceInvalidUTF8 replaces the bytes that a protobuf string cannot hold.

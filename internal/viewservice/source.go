@@ -41,8 +41,8 @@ func (s Source) ReadRows(ctx context.Context, query *custody.Query, keys []strin
 		if err != nil {
 			return result, err
 		}
-		if response.ViewVersion != custody.Version {
-			return result, entry.Errorf(entry.CodeUnsupportedVersion, "a view of shard %s serves custody version %d; this program reads version %d", query.Shard, response.ViewVersion, custody.Version)
+		if err := checkViewVersion(query.Shard, response.ViewVersion); err != nil {
+			return result, err
 		}
 		if response.KeyCount == 0 || response.KeyCount > uint32(len(requested)) {
 			return result, entry.Errorf(entry.CodeMalformedFrame, "a view of shard %s answered for %d of %d keys", query.Shard, response.KeyCount, len(requested))
@@ -55,6 +55,13 @@ func (s Source) ReadRows(ctx context.Context, query *custody.Query, keys []strin
 		query.PinPosition(response.LatestPosition)
 	}
 	return result, nil
+}
+
+func checkViewVersion(shard entry.ShardName, version uint32) error {
+	if version != custody.Version {
+		return entry.Errorf(entry.CodeUnsupportedVersion, "a view of shard %s serves custody version %d; this program reads version %d", shard, version, custody.Version)
+	}
+	return nil
 }
 
 // ListIndexedKeys implements custody.Source.

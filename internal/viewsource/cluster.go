@@ -3,6 +3,7 @@ package viewsource
 import (
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"log/slog"
 	"sync"
@@ -42,6 +43,8 @@ type Cluster struct {
 	tombstonesOnce sync.Once
 	tombstones     batch.Tombstones
 	grants         client.GrantCache
+	// rejectedTombstones has the positions of those that ReadRange has found invalid.
+	rejectedTombstones sync.Map
 }
 
 // GetShardID implements Source.
@@ -106,19 +109,36 @@ func (c *Cluster) GetChainHash(ctx context.Context, position uint64) (entry.Hash
 
 // DeriveSecret implements Source.
 func (c *Cluster) DeriveSecret(purpose string) []byte {
-	mac := hmac.New(sha256.New, c.Client.GetSigner().GetPrivateKey().Seed())
+	mac := hmac.New(sha256.New, deriveMasterSecret(c.Client.GetSigner()))
 	mac.Write([]byte(purpose))
 	return mac.Sum(nil)
 }
 
-// GetTombstone implements Source.
-func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
+// deriveMasterSecret returns the key's seed, or for an external key its signature of a message that has no other use.
+// If that key fails, the secret is random, so no saved state authenticates and the view starts from a snapshot.
+func deriveMasterSecret(signer *entry.Signer) []byte {
+	if !signer.IsExternal() {
+		return signer.GetPrivateKey().Seed()
+	}
+	value, err := signer.TrySign([]byte("chainlog secret of a view's external key\x00"))
+	if err != nil {
+		rand.Read(value[:])
+	}
+	return value[:]
+}
+
+func (c *Cluster) getTombstones() *batch.Tombstones {
 	c.tombstonesOnce.Do(func() {
 		c.tombstones.Fetch = func(ctx context.Context, positions []uint64) ([]*entry.Tombstone, error) {
 			return c.Client.GetTombstones(ctx, c.Shard, positions, c.raiseHeadPosition(0))
 		}
 	})
-	found, err := c.tombstones.FindAll(ctx, []uint64{position})
+	return &c.tombstones
+}
+
+// GetTombstone implements Source.
+func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
+	found, err := c.getTombstones().FindAll(ctx, []uint64{position})
 	if err == nil && found[position] == nil {
 		return nil, entry.Errorf(entry.CodeInvalidStub, "a stub cites position %d, at which shard %s has no validly signed tombstone", position, c.Shard)
 	}

@@ -19,6 +19,7 @@ const (
 // verdict holds the fields of a record that many records share.
 type verdict struct {
 	subject  string
+	party    string
 	issuers  []entry.Issuer
 	rejected *entry.Error
 }
@@ -95,7 +96,7 @@ func (b *recordBuffer) getVerdictIndex(record *client.Record) int {
 		if b.verdictIndexes == nil {
 			b.verdictIndexes = map[verdictKey]int{}
 		}
-		index, b.verdicts = len(b.verdicts), append(b.verdicts, verdict{record.Subject, record.Issuers, record.Rejected})
+		index, b.verdicts = len(b.verdicts), append(b.verdicts, verdict{record.Subject, record.Party, record.Issuers, record.Rejected})
 		b.verdictIndexes[key] = index
 	}
 	return index
@@ -139,7 +140,7 @@ func (d *recordDecoder) decodeBlock(block *recordBlock) []client.Record {
 		*record = client.Record{Record: entry.Record{Position: reader.ReadUvarint(), Timestamp: reader.ReadInt64()}, Entry: decoded}
 		reader.ReadInto(record.ChainHash[:])
 		shared := &block.verdicts[reader.ReadUvarint()]
-		record.Subject, record.Issuers, record.Rejected, record.Data = shared.subject, shared.issuers, shared.rejected, reader.ReadBytes()
+		record.Subject, record.Party, record.Issuers, record.Rejected, record.Data = shared.subject, shared.party, shared.issuers, shared.rejected, reader.ReadBytes()
 		if record.Rejected != nil {
 			*decoded = entry.Entry{}
 		} else if err := entry.DecodeInto(decoded, record.Data); err != nil {

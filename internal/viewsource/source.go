@@ -25,6 +25,9 @@ type Source interface {
 	GetConfirmedHeadPosition(ctx context.Context) (uint64, error)
 	// OpenStream starts to verify the log.
 	OpenStream(ctx context.Context, options StreamOptions) (Stream, error)
+	// ReadRange yields the records after the position of state through position last, as a Stream would, and
+	// advances state to the end of each batch. It reads far ahead from the replicas, and feeds no relay. An error is final.
+	ReadRange(ctx context.Context, state *verifier.Verifier, last uint64) iter.Seq2[Batch, error]
 	// GetRecords returns the records at positions, each proved into a signed head.
 	GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error)
 	// GetChainHash returns the chain hash at position, proved into a signed head.
@@ -69,6 +72,13 @@ type Source interface {
 	OpenUpload(ctx context.Context, header *snapshot.Manifest) (Upload, error)
 	// PublishSnapshot uploads what the replicas lack of a snapshot, and attests it under grant once a majority stores it.
 	PublishSnapshot(ctx context.Context, grant uint64, manifest *snapshot.Manifest, encodeChunks ChunkEncoder) error
+}
+
+// Batch is a run of consecutive verified records.
+type Batch struct {
+	Records []client.Record
+	// Release ends the use of Records. Call it in the order of the batches, or not at all.
+	Release func()
 }
 
 // UploadProgress is one replica's unverified account of the uploads that a view waits for.

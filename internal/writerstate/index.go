@@ -21,6 +21,8 @@ type Index struct {
 	assignments sync.Map
 	// usages caches the usage of each pruned or rotated tenure by its range of positions.
 	usages sync.Map
+	// originalGrants caches History.findOriginalGrant.
+	originalGrants sync.Map
 
 	mutex sync.Mutex
 	// indexedPositions has, for each kind, the position up to which its entries are in the maps below.

@@ -130,7 +130,7 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 			encoded := &api.WriterGrant{
 				Position: grant.Position, Permissions: uint32(grant.Permissions), TypePrefixes: grant.TypePrefixes,
 				Expiry: grant.ExpiresAt, Depth: uint32(grant.Depth), Streams: encodeStreams(grant.Streams), Subject: grant.Subject,
-				Parent: grant.Parent, IsUnaccepted: !isAccepted[i], Targets: targets,
+				Parent: grant.Parent, IsUnaccepted: !isAccepted[i], Targets: targets, Party: grant.Party,
 			}
 			if q.request.IncludeIssuers {
 				issued, err := history.readAssignment(grant.Position)

@@ -62,12 +62,27 @@ No live append failed. The last two rows precede the restart for resent entries,
 
 `bench --rate 0 --writers 12 --views 0` on 8 cores gave 85, 65, 89 and 123 thousand events/s, alternating with 72, 72, 79 and 98 for 40d2ae6.
 
+## The slow start multiplied live traffic
+
+The simulation with slow links failed in 1 to 2% of its runs. Runs of one seed differ in the order of goroutines and in the replica that each writer chooses.
+In traces, the four highest live p99 values (74 to 82 ms, against a limit of 84) all followed the uploaders' move to the leader. Its slow start tripled 70 to 78 KiB
+in flight, about half of them interactive, on a path that was already full. The window reached 208 to 234 KiB, against 100 afterwards.
+
+| Slow start | Result |
+|---|---|
+| Three times all bytes in flight | The highest live p99 of 75 runs was 82 ms. |
+| A gain that falls to 1 as the queue grows | In the model, utilization in the first second fell to 0.5 at some rates, and three tests failed. |
+| Three times the bytes of backlogs, plus the interactive bytes | Chosen. The highest live p99 of 76 runs was 72 ms. |
+
+One of those 76 runs failed for another reason: the neighbor's p99, which is the maximum of about 55 samples, was 62 ms against a limit of 57.
+It was not in a slow start. The neighbor wrote to a follower that also had an uploader, and whose base delay had risen from 8 to 19 ms because its probes met the leader's queue.
+
 ## Open
 
 - With saturated disks, the neighbor's p99 was 3.1 to 3.3 times its normal value in 4 of 42 simulated runs.
 - Snapshots and served catch-up reads do not yield, and a replica does not recognize a copy of an entry that another connection has queued.
 
-## Open: jitter counts as a queue
+## Jitter counted as a queue
 
 On a saturated machine, one conditional writer of `TestCheckerCatchesTwoSavesWithOneCondition` saved nothing for two minutes, while its replica reported an overload at 133 events/s.
 The window's formula gives such a rate. If a cause other than the queue makes the delay D exceed `baseDelay + target/2`, the rate settles at `reservedBytes / (D - baseDelay - target/2)`:
@@ -81,4 +96,38 @@ The window's formula gives such a rate. If a cause other than the queue makes th
 | A minimum of 512 KiB/s at any commit rate | 0.044 | Shards get unequal shares (0.30 and 0.71) |
 | A minimum of 1 MiB/s, while the node commits less | 0.070 | On a path slower than that, each node may queue 256 KiB |
 
-The last was kept. It prevents starvation, but does not fix the utilization. One probe cannot tell jitter from another replica's queue. A fix probably has to test whether a larger window raises the rate, and keep it if so.
+The last was kept. It prevents starvation, but does not fix the utilization.
+
+### Decision: only a collapsed node measures jitter
+
+The path delay is the base delay plus the excess of the median probe of a drain, and the target is the base delay plus three times that jitter.
+Each attempt below failed for one reason: a replica that leaves its drain first builds a queue, which the others' probes take for jitter.
+Their larger windows then lengthen that queue. So the jitter starts, and its limit rises, only while the node commits under 3 MiB/s despite a backlog.
+A busy node keeps the previous window exactly.
+
+| Attempt | Result |
+|---|---|
+| Five times the mean excess of all unqueued batches | Utilization 0.9 at 80 ms of jitter, but delays of 62 ms against a limit of 44 without jitter. |
+| The mean of three probes as the path delay, with an unchanged target | 0.08 to 0.49 for one replica. One batch in flight sees the mean jitter, and four see nearly the maximum. |
+| The median of five probes, from an excess of 5 ms | 0.9, but 17 of 64 phases without jitter exceeded their limits. |
+| The same, with drains of at least 50 ms | The model passed. In the simulation, 7 of 12 runs with saturated disks failed: probes met 20 ms of real queue. |
+| From an excess of 30 ms, at any commit rate | The model passed. On real processes with links of 100 Mbit/s, the estimate ran from 39 to 345 ms in 6 s, and 24 live appends failed. |
+| From an excess of 5 ms below 2 MiB/s | Three nodes that share 3 MB/s each look collapsed. 101 of 192 phases failed. |
+| A drain to two thirds of the path delay, jitter included | Its own queue sustained a jitter that had ended. Drains stay at two thirds of the base delay. |
+| From an excess of 20 ms, after 250 ms below 3 MiB/s | The start of an upload looked collapsed. In 5 of 40 simulated runs with stalls, a neighbor's p99 rose from 45 ms to between 56 and 136. |
+| The same, after 750 ms | Chosen. |
+
+Utilization in the model of `jitter_test.go`, at 10 MB/s with uniform jitter, from 10 to 30 s. Ranges are the lowest and the median of 20 seeds, or of 4 at 25 ms.
+
+| Jitter | One backlog, before | One backlog | One on each of three replicas |
+|---|---|---|---|
+| 25 ms | 0.20 to 0.24 | 0.19 to 0.22 | 0.81 to 0.83 |
+| 45 ms | not measured | 0.41 to 0.92 | 0.85 to 0.95 |
+| 80 ms | 0.07 | 0.83 to 0.90 | 0.90 to 0.92 |
+| 250 ms | 0.05 | 0.53 to 0.68 | about 0.72 |
+
+The costs: the longest delay under a backlog is about four times the longest jitter, drains take a tenth of the time, and the queue is short again only 8 to 16 s after the jitter ends.
+A jitter whose median is under 20 ms still counts as a queue, and `TestBacklogFillsABottleneckWithShortJitter` is expected to fail. Not tried: keeping a larger window only if it raises the commit rate.
+
+On real processes an upload still raises the live p99 from 47 to 244 ms and from 51 to 173 ms with links of 100 Mbit/s, from 112 to 209 with disks of 15 MB/s, and from 196 to 304 when it is bound by the CPU.
+No append failed. At 9733fbd the links gave 31 to 230 and 56 to 153.

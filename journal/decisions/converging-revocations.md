@@ -8,7 +8,7 @@ And once a checkpoint had pruned the grant, nothing remembered the key, so a bro
 ## Decision
 
 One `revoke_key` entry is valid in every shard of the country. Each node pools those of its replicas, polls every other node's pool, and submits what a replica
-lacks. [Formats](../../docs/format.md#revoked-keys) has the verdicts. A shard that lacks nothing pays two atomic loads and one pass over the kinds of each batch.
+lacks. [Formats](../../docs/reference/format.md#revoked-keys) has the verdicts. A shard that lacks nothing pays two atomic loads and one pass over the kinds of each batch.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -24,7 +24,7 @@ The replica that admits an entry puts the missing revocations before it, and the
 ## Grants from before the upgrade
 
 The state lacked earlier rotations and the originals of flattened copies, so a forwarded revocation missed both. Each leader now derives them from the history and appends
-[`backfill`](../../docs/format.md#backfill) entries. `status` reports `backfill_pending` until then, and `upgrade finalize` waits.
+[`backfill`](../../docs/reference/format.md#backfill) entries. `status` reports `backfill_pending` until then, and `upgrade finalize` waits.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -48,8 +48,33 @@ that a majority of one shard reports. The ancestor check is unchanged, so a fals
 | Which keys of a sub-broker? | Those that signed their own rotation. | All. A broker could grant a rival's key, rotate that grant to a key that gets revoked, and so end the rival's copies. |
 | Who may list any? | The root keys and operators. | Brokers too. They have no copy below them, and each charge would need 2 KiB more. |
 
-Still open: the only shard with the rotation is down while `revoke` runs, or has pruned the grant; a broker rotated its sub-broker; the key is beyond the 32 issuer keys or the 64 former keys.
+The list is incomplete if the only shard with the rotation is down while `revoke` runs, or has pruned the grant; a broker rotated its sub-broker; the key is beyond the 32 issuer keys or the 64 former keys.
 A `revoke` that reaches every shard ends those copies from the history.
+
+## Copies that a revocation missed
+
+After a failed `revoke` with an incomplete list, a copy stayed live and `status` passed. Each replica with live copies now compares every revocation by one of their
+ancestors with the other shards' histories, by the match that the backfill uses. It reports `revocation_incomplete` until it has done so, and while a missed copy is live.
+No verdict changes, and nothing is stored: a restart repeats the comparison.
+
+| Option | Result |
+|---|---|
+| The shard with the rotation reports a list that lacks it | Rejected. Its next checkpoint prunes the revoked grant, and it does not know whether a copy exists. |
+| `status` reads the histories | Rejected. Every call would scan them, and the metrics would lack the problem. |
+| A node ends the copy | Rejected. No signer has stated that rotation, so one node could revoke grants. |
+| Only the leader compares | Rejected. Each change of leader would fail `status` until the next comparison. |
+| **Every replica compares** | Chosen. It reads the other shards' grants once for each start, and once for each batch of such revocations. A shard without live copies, or a broker's revocation, reads nothing. |
+
+`NeedsNewSignature` took any recorded revocation of the key as covering a copy. It now requires that the copy depends on that revocation, with its own list.
+
+A stolen key could get a grant from another broker and rotate it to a key that the operator then revoked. The list named the stolen key, and ended the copies of its
+replacement. A shard no longer suggests a key that a live broker holds or has held there, unless the revocation ends that broker too. If that omits too much, the comparison reports it.
+
+Two forms remain as a limit. Both need the stolen key's signature and an operator's revocation, and both only end grants.
+
+- The rotation is in a second-level grant. The verdict then ends that shard's copies, and stored entries must keep their verdicts.
+- The broker has no grant in the shard with the rotation. That shard cannot tell the thief from a sub-broker with copies, and asking the others would make a revocation wait for them.
+  Suggesting no sub-broker's key would stop the nodes from ending any rotated sub-broker's copies, which is the likelier case.
 
 ## Room for revoked keys
 

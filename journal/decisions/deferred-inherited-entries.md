@@ -3,7 +3,7 @@
 ## Problem
 
 A recovery's founder must keep its uncommitted entries, since a lost node may have completed their majority. It committed and applied them alone.
-A later recovery that named it as lost need not find them, so it [kept a record that the shard lacked](../two-recoveries-leave-a-diverged-founder.md).
+A later recovery that named it as lost need not find them, so it [kept a record that the shard lacked](../bugs/recovery/two-recoveries-leave-a-diverged-founder.md).
 
 ## Design
 
@@ -51,5 +51,5 @@ asked for `--lost-node` for a node with unapplied entries of another generation.
 - A joiner's records may be ones whose loss the operator accepted. The leader ignores those of a generation before that of `originCommit`. A restored backup has no generation, so for one
   the leader replays the deferred entries on a copy of its state, and applies them only if they yield the joiner's root.
 - At feature level 1 a peer may be a released node, which joins only through a snapshot after the inherited entries. The founder must then apply them alone, or drop them and risk a receipt.
-  That remains a known issue, with an expected failure in `inherited_limit_test.go`.
+  A [review](../reviews/replay-and-corrupt-log-tests.md#feature-level-1) agrees that this is a limit. It stays a known issue, with an expected failure in `inherited_limit_test.go`.
 - A founder's records from a backup, or from a majority whose other disks are lost, are already applied. If a later recovery accepts their loss, the node quarantines them.

@@ -30,12 +30,31 @@ that. The entry has no signature of its own: the head that covers it is the resu
   was tried, because it needs no root keys after an abandoned move of the registry. It let a retired majority replace every copy.
 - **A copy that is abandoned and not replaced is withheld.** That happens until such an endorsement, and below feature level 2.
 - **No epoch in the head.** A reader that meets a contradicting head reads that registry from its genesis. This needs no new field, and happens once for each conflict.
+- **Consumers ignore an abandoned head.** The recorded check found that a lost node which returns serves its last signed head until it learns of the recovery, and that
+  consumers of the current history stopped on it with `fork_detected`. The node cannot know better while it is cut off, so the consumer decides: it goes on if a majority has its own head with
+  an epoch below both sizes, and no replica proves an equal or later epoch into the other head. Ignoring every conflict after an epoch would hide later forks. Asking only for the
+  same epoch let two histories with different epochs each ignore the other. An honest replica has signed the other head, and the consumer asks again at each comparison. If no majority lists the epochs within 10 s, the consumer stops as before.
 - **A node restarts in its process** to change its registry. Replicas, peers, certificates and served pages all assume that the registry only grows.
 - **Abandoned records are moved, not deleted.** They may be the last copy of receipts. The storage cannot truncate, so the whole replica moves and is copied again. A data replica
   waits until a majority holds the later epoch's whole history. A former replica stays, because erasures reach it in place.
 - **Hash comparisons stay in `status`.** Epochs select the current history. A fork without an epoch, as from old disk images, must still count as no copy.
 - **A fence for open moves.** A recovered shard may sign with the older of two open sets, whose end a command has already planned. The end now names the registry position
   that it was planned from, and a recovery invalidates it. A recovery with a node's key appends no fence, since it presumes that nobody has a `configure` key.
+
+## The bound of a loss
+
+`recover` named the end of the surviving log as the position after which receipts may be lost. That was wrong if the survivor was a former leader whose
+uncommitted entries the lost replicas had overwritten. `TestRecoverDoesNotCountAnOverwrittenEntryAsAKeptReceipt` reproduces it. The survivor's disk is
+the same whether those entries were overwritten or committed, so no rule can tell the two apart.
+
+| Option | Result |
+|---|---|
+| Drop the entries that are not known to be committed | Loses receipts whose last copies they are. |
+| `--accept-loss-after` takes the committed position | The flag also selects among histories by their ends, and the released documents give it that meaning. |
+| **Keep the entries, and report the committed position as the bound** | Chosen. Stored records, peers' roots and given heads prove it. The epoch's base stays the log's end. |
+
+The recorded check now withdraws the observations after the committed position, and still requires the epoch at the log's end.
+A consumer cannot tell an abandoned head that ends before the epoch from a fork, so it stops on one. That was read from the code, and has no test.
 
 ## Limits
 

@@ -3,7 +3,7 @@
 ## Problem
 
 `.ci/run` took 28 to 40 minutes on 32 cores. Its 17 steps ran one after another, each package with clusters waited for its slowest
-test, and `set -e` hid every step after a failure. Earlier attempts with `go test -p` [overloaded the machine](../flaky-tests.md),
+test, and `set -e` hid every step after a failure. Earlier attempts with `go test -p` [overloaded the machine](../reviews/flaky-tests.md),
 because it counts tests, whose costs range from milliseconds to 1,200 CPU seconds.
 
 ## Options
@@ -54,7 +54,7 @@ The floor is `TestPromisesHoldWhileTheObjectStoreFails`, whose faults last eight
 | `TestFailedRelaysDelayNoOtherView/slow`, `TestSlowPairsDipsAndStarvedMachinesDelayOnlyThemselves` | Both accepted either outcome | Go's scheduler decided the order in which views joined, and a map's order the penalties. The feed's own random numbers were the first suspects, and needed no seed. | A seed delays each dial by under 0.1 ms. Both are strict again. |
 | `TestIdleConsumerHoldsItsPollsAndStillSeesAFork` | 14 of 60 | It counted a head of the registry, which a Client requests at a random time within 30 s. | It allows one of those, and still none of the shard. |
 | `TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog` | 2 of 3 full runs | `status --wait` had to precede a wipe 10 s after a node's start. | It waits for health apart from the problem that this wipe reports. |
-| `TestOperationsGuideRunsUnderLoadWithNoFailedAppend` | 1 overloaded run | Its final replays, one after another, exceeded two minutes. | They run concurrently, within the same limit. |
+| `TestOperatorGuidesRunUnderLoadWithNoFailedAppend` | 1 overloaded run | Its final replays, one after another, exceeded two minutes. | They run concurrently, within the same limit. |
 | `TestCheckerCatchesAMissingFsync` | 1 full run | The defective build lost nothing. A stall of over 1 s before the power loss has that effect, since the simulated cache then writes everything back. That this happened is inferred. | The cache keeps its last 32 unsynced sectors. With an injected stall, 0 of 5 runs fail in place of 5. |
 | `TestHangingS3StoreDelaysOnlyReadsOfOldRecords` | 1 full run | SeaweedFS failed every write for two minutes, probably because a second one ran on the machine: it names its gRPC sockets by port alone. Starting a second one with equal ports stalled the store's tests for 70 s, until they were stopped. | Each run has its own ports, and then passes beside a second server. |
 | Tests of archived countries | 2 in the first run | Their ports are fixed, and they no longer share a process. | `harness.LockFixedPorts` |

@@ -108,3 +108,48 @@ No, so the change was not kept. The variants alternated on another set of 17 mac
 ## Fifth question
 
 Seventeen machines hold only 19 of the busiest shard's 200 views. What are the latencies with all 527 views of two countries, on the 90 machines on which c66c6c6 had a visible p99 of seconds?
+
+## Fifth result
+
+Three runs of 60 s, with a build that included an unfinished change of the admission, which is not on main. No append failed, and there was no violation.
+Ack p50 was 32, 64 and 42 ms, and p99 163, 289 and 223. The results of twelve machines with the small shards' views were lost in the transfer, so these runs have no visible p99.
+The busiest shard's `slowest_view` stage had a mean of 27.5 s, 16.4 s and 109 ms. Some view machines lost about 2 of their 4 cores to the hypervisor.
+
+## Sixth question
+
+On the same layout at `9733fbd`, with every result: is the lag that of a few machines or of most, and how far is it from the floor on those machines?
+What limits the three failures (a paused leader, views that start with empty disks, and the erasure of half of the keys) with 200 views of one shard? One machine holds about 12 such views.
+
+## Sixth result
+
+One run each, without an object store. The machines were noisier than before: the floor (4 of 6 stripes, 20 s, on the busiest shard's 64 view machines) had a p50 of 156 ms and a p99 of 903 on the slowest machine,
+and a p99 of 104 over all. No run had a violation.
+
+| Run | Ack p50, p99 | Visible p50, p99 | Notes |
+|---|---|---|---|
+| Steady, 60 s | 102, 1,072 | 29,148, 37,393 | No append failed; 1,042 of 38,929 reads did. Two of the busiest country's nodes lost 3.6 and 1.9 of 8 cores. The other country's shards had an ack p50 of 30 to 42. |
+| Half of the keys are erased | 65, 750 | 30,438, 46,942 | Tombstones took 20 s and compaction 33. No append failed. |
+| The leader is paused for 20 s | | | Invalid. Each node decided for itself whether it led, and the leadership moved between two decisions, so two of three were paused. The country refused appends for 20.4 s. In the other, where one node was paused, 4 appends failed, and the shards' longest gaps were 245 to 898 ms. |
+| Views start with empty disks | | | Invalid for T7. The history took 17 s longer than allowed for, so four of eight writers' machines never started. At the remaining half of the load, half of the views served after 29 s and the last that reported after 70. Ten did not report: they found no snapshot with two attestations. |
+
+The lag is that of a few machines. In the steady run, 54 of 64 had a visible p50 within 80 ms of the ack p50. The two that were 10 and 32 s behind had lost 1.8 and 2.3 of their 4 cores, and three views need about 2.
+The slowest fell 18 s behind in the first seconds, and then nearly kept pace. So the cost of an event in a view that is behind, and of a view's first seconds, decides this measure.
+
+## Seventh question
+
+Do a compressed backlog, less relaying by saturated views and the changes to admission keep the slowest machines within seconds? And what do the failures of the sixth result, which were invalid,
+and a killed leader, a backlog upload and a country that is cut off cost on this layout? The slice is too far from its target to justify the full load.
+
+## Seventh result
+
+[Many machines](../../docs/scale.md) has the figures, at `aa5aa46`. The slowest machine stayed within 6.4 s in the three steady runs, against 37 in the sixth result. That is not an attributable gain:
+the floor's p99 also fell from 903 to 278 ms, and no older build ran on the same machines. One machine had four views and lost 0.2 to 2.3 cores. It was the one that did not report after the upload and the erasure.
+While the other country was cut off, that machine lost 2.1 cores, and the busiest shard's visible p99 was 27 s; its receipts were normal.
+
+| Steady run | `writer` | `queue` | `check` | `replicate` | `apply` | `head` | `respond` | `delivery` | `slowest_view` |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 11.4 | 1.5 | 0.9 | 21.2 | 0.9 | 2.8 | 1.2 | 36 | 1,545 |
+| 2 | 8.8 | 1.1 | 0.6 | 15.0 | 0.6 | 2.1 | 0.8 | 27 | 1,104 |
+| 3 | 6.8 | 0.6 | 0.4 | 11.7 | 0.5 | 1.8 | 0.6 | 26 | 1,665 |
+
+The erasure's run ended too early for the machine that erased and checked the busiest shard, which had needed 53 s for tombstones and compaction in the sixth result. Whether it was only slow is not known.

@@ -32,6 +32,6 @@ Appends never wait for the store, so a node that cannot read it keeps serving, a
 ## Open
 
 `TestPromisesHoldWhileTheObjectStoreFails` failed under the race detector at a load average of 100 to 190 on 32 cores: its final `compact` exceeded two minutes.
-`40d2ae6`, before these commits, also exceeded that timeout under similar load, while it read the history. `TestOperationsGuideRunsUnderLoadWithNoFailedAppend` passed in 87 s.
+`40d2ae6`, before these commits, also exceeded that timeout under similar load, while it read the history. `TestOperatorGuidesRunUnderLoadWithNoFailedAppend` passed in 87 s.
 Recovery from a wiped disk and from an old image took 86 and 105 s, against 15 and 23 s at `40d2ae6` in a later run with another load. A regression is neither shown nor excluded.
 Candidates are `PrepareObject`, which serializes rewrites behind rounds of the tail, and the 32 directory files, which add a request to most reads of its 300 segments.

@@ -117,30 +117,73 @@ func replacePorts(t *testing.T, document string) string {
 	})
 }
 
-func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
+// readGuide returns a guide with free ports.
+func readGuide(t *testing.T, name string) string {
+	return replacePorts(t, readProjectFile(t, "docs/guides/"+name+".md"))
+}
+
+func TestGuidesRunOnTheLocalCluster(t *testing.T) {
 	t.Parallel()
+	requireTools(t, "curl", "jq")
 	directory := t.TempDir()
-	setup, rest, _ := strings.Cut(replacePorts(t, readProjectFile(t, "docs/operations.md")), "\n## Check the country\n")
-	changes, restoration, _ := strings.Cut(rest, "\n## Back up\n")
+	startDev(t, harness.GetExecutable(t), directory)
+	harness.WaitUntil(t, "the object store has records of the registry and the shard", func() bool {
+		registryChunks, _ := filepath.Glob(filepath.Join(directory, ".chainlog/objects/nl/tails/nl._registry-*/0*")) // The patterns are valid.
+		shardChunks, _ := filepath.Glob(filepath.Join(directory, ".chainlog/objects/nl/tails/nl.rtm-*/0*"))
+		return len(registryChunks) > 0 && len(shardChunks) > 0
+	})
 	shell := startDocumentShell(t, directory)
-	shell.runExamples(setup)
+	if harness.IsRaceEnabled() {
+		shell.runExamples("```sh\nexport GOFLAGS=-race\n```") // The example's build then reuses the compiled packages.
+	}
+	for _, guide := range []struct{ name, expected string }{
+		{"rehearse-a-restore", `(?s)new-\d leader.* 0 tampered.*saved in nl/rtm`},
+		{"append-and-read", `(?s)holder +Maas Terminal.*customs_hold`},
+		{"connect-a-program", `(?s)"outcome":"saved".*"holder":"Maersk".*"position":3,`},
+		{"onboard-a-broker", `(?s)"Maas Brokers".*\n +\d+: "Gate 7"`},
+		{"erase-data", ` 2 erased, 0 rejected, 0 tampered`},
+		{"audit-a-shard", `(?s)HLXU8012341.* 0 tampered`},
+		{"write-a-view", `(?s)restored from 0\n.*restored from [1-9]`},
+	} {
+		output := shell.runExamples(readGuide(t, guide.name))
+		t.Logf("%s printed:\n%s", guide.name, output)
+		if !regexp.MustCompile(guide.expected).MatchString(output) {
+			t.Errorf("the output of %s does not match %q", guide.name, guide.expected)
+		}
+	}
+}
+
+func TestOperatorGuidesRunUnderLoadWithNoFailedAppend(t *testing.T) {
+	t.Parallel()
+	requireTools(t, "jq")
+	directory := t.TempDir()
+	shell := startDocumentShell(t, directory)
+	shell.runExamples(readGuide(t, "create-a-country"))
 
 	cluster := harness.AttachCluster(t, filepath.Join(directory, "exchange", "config.json"), filepath.Join(directory, "*.log"))
 	loads := []*harness.Load{cluster.StartLoad("nl", 1), cluster.StartLoad("nl/rtm", 2)}
 	promiseRecorder, recordedLoad := startPromiseCheck(t, cluster.ConfigPath, "nl", "nl/rtm")
-	for section := range strings.SplitSeq(changes, "\n## ") {
-		shell.runExamples(section)
-		for _, load := range loads {
-			load.WaitForReceipts(10)
+	for _, name := range []string{"onboard-a-broker", "open-a-port", "upgrade", "replace-a-node", "manage-keys", "certificates-and-networks"} {
+		for section := range strings.SplitSeq(readGuide(t, name), "\n## ") {
+			output := shell.runExamples(section)
+			if name == "open-a-port" && !regexp.MustCompile(`(?s)saved in nl at.*saved in nl/ams at.*gate_in RCXU.*loaded RCXU`).MatchString(output) {
+				t.Errorf("%s printed:\n%s\nexpected one event in each shard, and a history with both", name, output)
+			}
+			for _, load := range loads {
+				load.WaitForReceipts(10)
+			}
 		}
 	}
+	// The port has inherited the scanner's grant.
+	shell.runExamples("```sh\n" + `echo '{"key":"k","type":"gate_in"}' | chainlog append NLAMS --key-file gate-7/scanner.key` + "\n```")
 	for _, load := range loads {
 		load.StopAndCheck()
 	}
 	recordedLoad.Stop(harness.NewContext(t))
 
 	before := cluster.MustRun("", "read", "nl/rtm").Stdout
-	shell.runExamples(restoration)
+	shell.runExamples(readGuide(t, "back-up-and-restore"))
+	cluster.MustRun("", "audit", "nl/*", "--key-file", filepath.Join(directory, "auditor.key"))
 	cluster.MustRun(harness.FormatEvents("restored", 1), "append", "nl/rtm")
 	if after := cluster.MustRun("", "read", "nl/rtm").Stdout; !strings.HasPrefix(after, before) || !strings.Contains(after, "restored-0") {
 		t.Error("the restored log does not extend the one that was backed up")
@@ -204,7 +247,7 @@ func TestAPIExamplesRun(t *testing.T) {
 	directory := t.TempDir()
 	startDev(t, harness.GetExecutable(t), directory)
 	shell := startDocumentShell(t, directory)
-	connectExamples, grpcExamples, _ := strings.Cut(readProjectFile(t, "docs/api.md"), "\n## gRPC\n")
+	connectExamples, grpcExamples, _ := strings.Cut(readProjectFile(t, "docs/reference/api.md"), "\n## gRPC\n")
 	if output := shell.runExamples(connectExamples); !strings.Contains(output, "chainlog/nl/rtm/") {
 		t.Errorf("the examples printed no head:\n%s", output)
 	}
@@ -226,20 +269,19 @@ func TestDocumentsListEveryErrorCodeCommandAndNodeSetting(t *testing.T) {
 			}
 		}
 	}
-	requireListed("docs/api.md", findGroups(`Code = "(\w+)"`, readProjectFile(t, "entry/errors.go")), 50)
-	requireListed("docs/operations.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/server/node/config.go")), 10)
+	requireListed("docs/reference/api.md", findGroups(`Code = "(\w+)"`, readProjectFile(t, "entry/errors.go")), 50)
+	requireListed("docs/reference/settings.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/server/node/config.go")), 10)
 	_, commandList, _ := strings.Cut(harness.Run(t, "", "--help").Stdout, "Getting started:")
 	commandList, _, _ = strings.Cut(commandList, "Additional Commands:")
-	requireListed("docs/cli.md", findGroups(`(?m)^  (\w+) `, commandList), 30)
+	requireListed("docs/reference/cli.md", findGroups(`(?m)^  (\w+) `, commandList), 30)
 }
 
 func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
 	t.Parallel()
-	alerts, guide := readProjectFile(t, "deploy/alerts.yml"), readProjectFile(t, "docs/operations.md")
-	for _, anchor := range findGroups(`operations\.md#(\S+)`, alerts) {
-		if !strings.Contains(strings.ToLower(guide), "\n## "+strings.ReplaceAll(anchor, "-", " ")+"\n") {
-			t.Errorf("docs/operations.md has no section for runbook %s", anchor)
-		}
+	alerts, guide := readProjectFile(t, "deploy/alerts.yml"), readProjectFile(t, "docs/guides/troubleshoot.md")
+	// TestDocumentsLinkOnlyToFilesAndHeadingsThatExist resolves the runbooks.
+	if alertCount, runbookCount := strings.Count(alerts, "- alert: "), len(findGroups(`runbook: docs/(\S+#)`, alerts)); runbookCount != alertCount {
+		t.Errorf("%d of %d alerts have a runbook", runbookCount, alertCount)
 	}
 
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir()})
@@ -248,6 +290,7 @@ func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
 		t.Fatal(err)
 	}
 	startServer(t, "", harness.GetExecutable(t), "view", "nl/rtm", "--listen", "127.0.0.1:0", "--metrics-listen", viewMetricsAddress, "--config", cluster.ConfigPath)
+	cluster.MustRun("", "grant", "nl/rtm", "--public-key", generatePublicKey(), "--subject", "reader", "--allow", "read", "--expires", "1d")
 	// A replica reports a problem only while it has one.
 	leader := cluster.MustFindLeader("nl/rtm")
 	metrics := harness.ScrapeMetrics(t, viewMetricsAddress) + harness.ScrapeMetrics(t, leader.MonitoringAddress)

@@ -116,6 +116,9 @@ func TestRecreatedRowsKeepTheirContainersHoldsAndHolders(t *testing.T) {
 			requireHoldings(shards, "carrier", process, "urn:other")
 			requireHoldings(shards, "importer", process, "urn:carton")
 			requireHoldings(shards, "erased", process)
+			if holds := harness.DecodeLine[holdsAnswer](t, cluster.MustRun("", "holds", shards, "--view", process.Address)).Holds; len(holds) != 1 || holds[0].Key != "urn:container" {
+				t.Errorf("holds %s on %s = %v, expected the container's", shards, process.Name, holds)
+			}
 		}
 	}
 

@@ -51,17 +51,26 @@ func newFullLoad(relays ...string) recorder.LoadOptions {
 
 // runCampaign injects each fault once a round, in a seeded order.
 func runCampaign(f *fixture, faults []fault) {
-	c := &campaign{fixture: f, random: rand.New(rand.NewPCG(*seedFlag, 0)), images: map[*devcluster.Process]string{}}
+	c := newCampaign(f)
 	selection := regexp.MustCompile(*faultsFlag)
 	faults = slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool { return !selection.MatchString(candidate.name) })
 	for round := range *roundsFlag {
 		for _, index := range c.random.Perm(len(faults)) {
-			c.logStep("seed %d, round %d: %s", *seedFlag, round, faults[index].name)
-			faults[index].inject(c)
-			c.expectAvailability()
-			c.waitUntilHealthy()
+			c.injectFault(round, faults[index])
 		}
 	}
+}
+
+func newCampaign(f *fixture) *campaign {
+	return &campaign{fixture: f, random: rand.New(rand.NewPCG(*seedFlag, 0)), images: map[*devcluster.Process]string{}}
+}
+
+// injectFault returns once the cluster has recovered from injected.
+func (c *campaign) injectFault(round int, injected fault) {
+	c.logStep("seed %d, round %d: %s", *seedFlag, round, injected.name)
+	injected.inject(c)
+	c.expectAvailability()
+	c.waitUntilHealthy()
 }
 
 func chooseElement[T any](c *campaign, choices []T) T { return choices[c.random.IntN(len(choices))] }

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -190,6 +191,11 @@ func TestRebootWithACorruptLastBatchKeepsEveryReceiptWithoutRecover(t *testing.T
 		return corruptEntry(f, damaged, []byte(f.shard.GetLatestEvent().Type), damageLastBatch)
 	})
 	f.MustStart(f.Nodes[0], f.Nodes[2])
+	ctx, cancel := context.WithTimeout(t.Context(), outageDuration)
+	defer cancel()
+	if result := f.shard.AppendOnce(ctx); result.Err == nil {
+		t.Errorf("an append was saved at position %d while the only intact copy was offline", result.Receipt.Position)
+	}
 	expectOutageUntilStarted(f, f.Nodes[1])
 	f.startLoad(plainLoad)
 	requireNoViolation(t, f.finishHistory(), "saved")

@@ -115,7 +115,11 @@ func (c *campaign) injectBriefFault() {
 	nodes := c.ListNodes(mainShard.GetCountry())
 	target := chooseElement(c, nodes)
 	c.sleepUpTo(maxFaultDuration / 4)
-	switch c.random.IntN(3) {
+	choiceCount := 3
+	if c.network == nil {
+		choiceCount--
+	}
+	switch c.random.IntN(choiceCount) {
 	case 0:
 		c.logStep("  kill %s", target.Name)
 		target.Kill()

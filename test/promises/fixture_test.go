@@ -16,12 +16,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 	"github.com/ridgeway-exchange/chainlog/test/promises/recorder"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // mainShard is the shard at which faults are aimed.
@@ -58,6 +60,8 @@ type fixture struct {
 	// shard records mainShard.
 	shard *recorder.Shard
 	load  *recorder.Load
+	// sharedMemoryDirectories holds the directory of each view's rows, if the test searches those.
+	sharedMemoryDirectories map[*devcluster.Process]string
 }
 
 type fixtureOptions struct {
@@ -70,6 +74,8 @@ type fixtureOptions struct {
 	defect         string
 	// hasObjectStore needs isInstrumented. The nodes then have small segments, and evict each one.
 	hasObjectStore bool
+	// scansSharedMemory extends the search for erased content to the views' rows.
+	scansSharedMemory bool
 }
 
 // startFixture starts a cluster, whose first shard must be mainShard.
@@ -97,7 +103,20 @@ func startFixture(t *testing.T, options fixtureOptions) *fixture {
 			config.ListenAddress = f.network.addProxy(config.Name, config.ListenAddress)
 		}
 	}
+	var sharedMemoryRoot string
+	if options.scansSharedMemory {
+		sharedMemoryRoot = testutil.Must(os.MkdirTemp(view.DefaultSharedMemoryDirectory, "chainlog-promises-")) //nolint:usetesting // It must be on a tmpfs.
+		t.Cleanup(func() { f.requireNoError("delete the views' rows", os.RemoveAll(sharedMemoryRoot)) })
+	}
 	f.Cluster = harness.CreateCluster(t, options.Options)
+	if options.scansSharedMemory {
+		f.sharedMemoryDirectories = map[*devcluster.Process]string{}
+		for _, process := range f.Views {
+			f.sharedMemoryDirectories[process] = filepath.Join(sharedMemoryRoot, process.Name)
+			f.requireNoError("create the directory of a view's rows", os.Mkdir(f.sharedMemoryDirectories[process], 0o700))
+			process.Command = append(process.Command, "--shared-memory-directory", f.sharedMemoryDirectories[process])
+		}
+	}
 	if f.network != nil {
 		f.network.setNodes(f.Nodes)
 	}
@@ -107,9 +126,20 @@ func startFixture(t *testing.T, options fixtureOptions) *fixture {
 		}
 	}
 	f.requireNoError("start the cluster", f.StartProcesses(f.newContext()))
+	f.openRecorder()
+	f.waitUntilHealthy()
+	return f
+}
+
+// openRecorder gives the fixture a new recorder, which knows no earlier receipt or head.
+func (f *fixture) openRecorder() {
+	f.t.Helper()
+	if f.recorder == nil {
+		f.t.Cleanup(f.keepFilesOfFailedTest)
+	}
 	config, err := client.LoadConfig(f.ConfigPath)
 	f.requireNoError("load the configuration", err)
-	logFile, err := os.Create(filepath.Join(f.Directory, "recorder.log"))
+	logFile, err := os.OpenFile(filepath.Join(f.Directory, "recorder.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	f.requireNoError("create the recorder's log", err)
 	var patterns []string
 	for _, shard := range f.Shards {
@@ -118,13 +148,11 @@ func startFixture(t *testing.T, options fixtureOptions) *fixture {
 	f.recorder, err = recorder.New(f.newContext(), config, patterns, slog.New(slog.NewTextHandler(logFile, nil)))
 	f.requireNoError("create the recorder", err)
 	f.shard = f.recorder.ListShards()[0]
-	t.Cleanup(func() {
-		f.recorder.Close()
+	opened := f.recorder
+	f.t.Cleanup(func() {
+		opened.Close()
 		logFile.Close()
-		f.keepFilesOfFailedTest()
 	})
-	f.waitUntilHealthy()
-	return f
 }
 
 // keepFilesOfFailedTest copies the cluster's directory to the one that go test's -artifacts flag keeps.
@@ -253,7 +281,11 @@ func (f *fixture) finishHistory() history.History {
 			f.waitUntilHoldsNoContent(shard, process)
 		}
 		for _, process := range f.Views {
-			recordScan(shard, process, history.Scan{CompactedPosition: position.(uint64)})
+			scan := history.Scan{CompactedPosition: position.(uint64)}
+			if directory := f.sharedMemoryDirectories[process]; directory != "" {
+				scan.Markers = shard.FindMarkers(directory)
+			}
+			recordScan(shard, process, scan)
 		}
 	}
 	return f.recorder.TakeHistory()

@@ -2,12 +2,12 @@ package promises
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 	"github.com/ridgeway-exchange/chainlog/test/promises/checker"
@@ -215,10 +215,16 @@ func recordValidHistory(t *testing.T) []byte {
 			slices.ContainsFunc(shard.Erasures, func(erasure history.Erasure) bool { return erasure.Outcome == history.Saved }) &&
 			slices.ContainsFunc(shard.ViewReads, func(read history.ViewRead) bool { return read.Row.EventCount > 0 })
 	})
+	return encodeHistory(t, h, f.finishHistory())
+}
+
+func encodeHistory(t *testing.T, fragments ...history.History) []byte {
 	var file bytes.Buffer
-	encoder, err := history.NewEncoder(&file)
-	f.requireNoError("start the file", err)
-	f.requireNoError("write the file", errors.Join(encoder.WriteFragment(h), encoder.WriteFragment(f.finishHistory()), encoder.Close()))
+	encoder := testutil.Must(history.NewEncoder(&file))
+	for _, fragment := range fragments {
+		testutil.RequireNoError(t, encoder.WriteFragment(fragment))
+	}
+	testutil.RequireNoError(t, encoder.Close())
 	return file.Bytes()
 }
 

@@ -40,8 +40,12 @@ func (f *fixture) appendType(shard, key, eventType string) {
 
 func (f *fixture) requireHold(key string, expected bool) {
 	f.t.Helper()
-	if answer := f.MustRun("", "get", "NLAMS", key); !strings.Contains(answer.Stdout, fmt.Sprintf(`"customs_hold":%t`, expected)) {
-		f.t.Errorf("expected customs_hold = %t: %s", expected, answer)
+	path := filepath.Join(f.t.TempDir(), "journey.json")
+	f.MustRun("", "prove", "NLAMS", "--key", key, "--with-containers", "--output", path)
+	for _, answer := range []harness.Result{f.MustRun("", "get", "NLAMS", key), f.MustRun("", "verify", path, "--shards", "NLAMS")} {
+		if !strings.Contains(answer.Stdout, fmt.Sprintf(`"customs_hold":%t`, expected)) {
+			f.t.Errorf("expected customs_hold = %t: %s", expected, answer)
+		}
 	}
 }
 

@@ -1,70 +1,24 @@
 package upgrade
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
-
-// previousRelease is the commit whose nodes and writers can run beside this one's.
-const previousRelease = "c66c6c60ddc0"
-
-// buildPreviousRelease needs a checkout with that commit, unlike a source archive.
-func buildPreviousRelease(t *testing.T) string {
-	testutil.SkipIfShort(t)
-	directory, git := t.TempDir(), []string{"-C", harness.GetModuleRoot()}
-	testutil.RequirePrerequisite(t, "git and commit "+previousRelease, exec.Command("git", append(git, "cat-file", "-e", previousRelease)...).Run())
-	for _, command := range []*exec.Cmd{
-		exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease)...),
-		exec.Command("tar", "-xf", "source.tar"),
-		exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", "chainlog", "./cmd/chainlog"),
-	} {
-		command.Dir = directory
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", command, err, output)
-		}
-	}
-	return filepath.Join(directory, "chainlog")
-}
-
-// startPreviousCluster starts a country that executable has created, with that program on each node and view.
-func startPreviousCluster(t *testing.T, executable string) *harness.Cluster {
-	harness.LockFixedPorts(t, previousRelease)
-	directory := t.TempDir()
-	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", "9740")
-	output := testutil.Must(dev.StdoutPipe())
-	testutil.RequireNoError(t, dev.Start())
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if lines.Text() == "ready" {
-			testutil.RequireNoError(t, dev.Process.Signal(syscall.SIGTERM))
-		}
-	}
-	testutil.RequireNoError(t, dev.Wait())
-	cluster := harness.CreateCluster(t, devcluster.Options{Directory: directory})
-	for _, process := range slices.Concat(cluster.Nodes, cluster.Views) {
-		process.Command[0] = executable
-	}
-	testutil.RequireNoError(t, cluster.StartProcesses(harness.NewContext(t)))
-	return cluster
-}
 
 // appendProcess is a running `append` whose input gets a line every 5 ms, every fourth with a condition.
 type appendProcess struct {
@@ -139,8 +93,8 @@ func startReader(t *testing.T, executable string, cluster *harness.Cluster, argu
 
 func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	t.Parallel()
-	previous := buildPreviousRelease(t)
-	cluster, outboxDirectory := startPreviousCluster(t, previous), t.TempDir()
+	previous := harness.BuildPreviousRelease(t, "./cmd/chainlog")
+	cluster, outboxDirectory := harness.StartPreviousCluster(t, previous), t.TempDir()
 	writers := []*appendProcess{
 		startAppendProcess(t, previous, cluster, "country", "nl"),
 		startAppendProcess(t, previous, cluster, "port", "nl/rtm"),

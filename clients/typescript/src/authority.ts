@@ -1,8 +1,9 @@
 import { type Decoder, encodeBytes, encodeInt64, encodeList, encodeUint8, KEY_SIZE } from "./encoding.js";
 
 /** The permission bits of a grant. */
-export const Permission = { append: 1, read: 2, grant: 4, erase: 8, attest: 16, configure: 32 } as const;
-const ALL_PERMISSIONS = 63;
+export const Permission = { append: 1, read: 2, grant: 4, erase: 8, attest: 16, configure: 32, readOwn: 64 } as const;
+const ALL_PERMISSIONS = 127;
+const PARTY_MARKER = 0;
 const MAX_DEPTH = 32;
 
 /** The keys of a grant, of which `threshold` must sign. Only grant 0 can have more than one. */
@@ -14,6 +15,8 @@ export interface KeySet {
 /** The holder and scope of a grant. */
 export interface GrantFields extends KeySet {
   subject: string;
+  /** The party for which the holder acts, if any. */
+  party?: string;
   permissions: number;
   typePrefixes: string[];
   /** Unix microseconds, or 0 for never. */
@@ -56,12 +59,25 @@ export function isSameKeySet(first: KeySet, second: KeySet): boolean {
   return encodeRoots(first).equals(encodeRoots(second));
 }
 
+function decodePartyAndPermissions(decoder: Decoder): Pick<GrantFields, "party" | "permissions"> {
+  const first = decoder.readUint8();
+  const party = first === PARTY_MARKER ? decoder.readText(0, 128) : "";
+  const permissions = first === PARTY_MARKER ? decoder.readUint8() : first;
+  const fields = party === "" ? { permissions } : { party, permissions };
+  decoder.ensure(hasPartyMarker(fields) === (first === PARTY_MARKER), `permissions ${permissions} in the wrong form`);
+  return fields;
+}
+
+function hasPartyMarker(fields: Pick<GrantFields, "party" | "permissions">): boolean {
+  return fields.party !== undefined || (fields.permissions & Permission.readOwn) !== 0;
+}
+
 /** Decodes `grant_fields`. */
 export function decodeGrantFields(decoder: Decoder): GrantFields {
   const fields = {
     ...decodeSingleKey(decoder),
     subject: decoder.readText(1, 256),
-    permissions: decoder.readUint8(),
+    ...decodePartyAndPermissions(decoder),
     typePrefixes: decoder.readList(() => decoder.readText(1, 128), 0, 64),
     expiresAt: decoder.readInt64(),
     depth: decoder.readUint8(),
@@ -77,6 +93,7 @@ export function encodeGrantFields(fields: GrantFields): Buffer {
   return Buffer.concat([
     ...fields.keys,
     encodeBytes(fields.subject),
+    ...(hasPartyMarker(fields) ? [encodeUint8(PARTY_MARKER), encodeBytes(fields.party ?? "")] : []),
     encodeUint8(fields.permissions),
     encodeList(fields.typePrefixes.map(encodeBytes)),
     encodeInt64(fields.expiresAt),
@@ -96,7 +113,11 @@ export function allowsType(grant: Pick<GrantFields, "typePrefixes">, type: strin
 
 /** Reports whether `inner` has no more authority than `outer`. */
 export function isWithin(inner: GrantFields, outer: GrantFields): boolean {
-  if ((inner.permissions & ~outer.permissions) !== 0 || inner.depth > outer.depth) return false;
+  const canRead = (outer.permissions & Permission.read) !== 0;
+  const permissions = outer.permissions | (canRead ? Permission.readOwn : 0);
+  if ((inner.permissions & ~permissions) !== 0 || inner.depth > outer.depth) return false;
+  const needsSameParty = outer.party !== undefined || ((inner.permissions & Permission.readOwn) !== 0 && !canRead);
+  if (needsSameParty && inner.party !== outer.party) return false;
   if (outer.expiresAt !== 0n && (inner.expiresAt === 0n || inner.expiresAt > outer.expiresAt)) return false;
   if ((inner.permissions & Permission.append) === 0 || outer.typePrefixes.length === 0) return true;
   return inner.typePrefixes.length > 0 && inner.typePrefixes.every((prefix) => allowsType(outer, prefix));

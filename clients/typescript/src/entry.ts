@@ -11,6 +11,7 @@ import { type Change, decodeChange } from "./changes.js";
 import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { decodeEpoch, type Epoch } from "./epoch.js";
 import { ChainlogError } from "./errors.js";
+import { decodeLegalHold, type LegalHold, MAX_ENTRY_KEY_COUNT } from "./legal_holds.js";
 import { decodeShardName, getRegistryName, isPort } from "./names.js";
 import {
   decodeInherit,
@@ -20,6 +21,7 @@ import {
   INHERIT_KIND,
   type Split,
 } from "./port_entries.js";
+import { type Cutoff, decodeCutoff, decodeRetentionPolicy, type RetentionPolicy } from "./retention.js";
 import { SIGNATURE_SIZE } from "./signature.js";
 
 /** The size in bytes of an event's salt. */
@@ -92,10 +94,15 @@ export type Fields =
   | Inherit
   | Epoch
   | Backfill
+  | LegalHold
+  | RetentionPolicy
+  | Cutoff
+  | { kind: "release_hold"; id: Buffer }
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
-  | { kind: "tombstone"; targets: Target[] }
+  /** `previousPosition` is 0 unless replicas derived the tombstone from the retention policy. */
+  | { kind: "tombstone"; targets: Target[]; previousPosition: bigint }
   | { kind: "attest"; checkpointPosition: bigint; viewName: string; viewVersion: number; manifestHash: Buffer }
   | { kind: "checkpoint"; stateHash: Buffer; grantCount: bigint; grantsRoot: Buffer }
   | { kind: "configure"; changes: Change[] };
@@ -121,13 +128,14 @@ export interface Entry extends Header {
 /** Reports whether an event's content is absent. */
 export const isStub = (event: EventBody | EventStub): event is EventStub => "erasedBy" in event;
 
-/** Reports whether replicas derive entries of `kind`, which nobody signs. */
-export const isDerived = (kind: Fields["kind"]): boolean =>
-  kind === "checkpoint" || kind === "inherit" || kind === "epoch" || kind === "backfill";
+/** Reports whether replicas derive entries with `fields`, which nobody signs. */
+export const isDerived = (fields: Fields): boolean =>
+  ["checkpoint", "inherit", "epoch", "backfill", "cutoff"].includes(fields.kind) ||
+  (fields.kind === "tombstone" && fields.previousPosition !== 0n);
 
-/** Reports whether a grant, or the root keys, must authorize entries of `kind`. */
-export const needsGrant = (kind: Fields["kind"]): boolean =>
-  !["genesis", "revoke_key", "track_keys"].includes(kind) && !isDerived(kind);
+/** Reports whether a grant, or the root keys, must authorize entries with `fields`. */
+export const needsGrant = (fields: Fields): boolean =>
+  !["genesis", "revoke_key", "track_keys"].includes(fields.kind) && !isDerived(fields);
 
 function decodeEvents(decoder: Decoder): { fields: Fields; stubSize: number } {
   let stubSize = 0;
@@ -178,6 +186,15 @@ function decodeTarget(decoder: Decoder): Target {
   return { keyHash, position, index };
 }
 
+function decodeTombstone(decoder: Decoder): Fields {
+  const decodeTargets = (minCount: number) => decoder.readList(() => decodeTarget(decoder), minCount, MAX_LIST_LENGTH);
+  const targets = decodeTargets(0);
+  if (targets.length > 0) return { kind: "tombstone", targets, previousPosition: 0n };
+  const previousPosition = decoder.readVarint();
+  decoder.ensure(previousPosition !== 0n, "previous position 0");
+  return { kind: "tombstone", previousPosition, targets: decodeTargets(1) };
+}
+
 const MAX_REVOCATION_FORMER_KEY_COUNT = 64;
 
 function decodeRevokeKey(decoder: Decoder): RevokeKey {
@@ -216,7 +233,7 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return { kind: "rotate", target, keySet: target === 0n ? decodeRoots(decoder) : decodeSingleKey(decoder) };
     }
     case 6:
-      return { kind: "tombstone", targets: decoder.readList(() => decodeTarget(decoder), 1, MAX_LIST_LENGTH) };
+      return decodeTombstone(decoder);
     case 7:
       return {
         kind: "attest",
@@ -246,6 +263,14 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return { kind: "track_keys" };
     case 16:
       return decodeBackfill(decoder);
+    case 17:
+      return decodeLegalHold(decoder, 1, MAX_ENTRY_KEY_COUNT);
+    case 18:
+      return { kind: "release_hold", id: decoder.readFixed(HASH_SIZE) };
+    case 19:
+      return decodeRetentionPolicy(decoder);
+    case 20:
+      return decodeCutoff(decoder);
     case 14:
       return decodeEpoch(decoder);
     default:
@@ -253,9 +278,10 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
   }
 }
 
-function decodeSignatures(decoder: Decoder, kind: Fields["kind"], grant: bigint): Entry["signatures"] {
+function decodeSignatures(decoder: Decoder, fields: Fields, grant: bigint): Entry["signatures"] {
+  const { kind } = fields;
   const decodeSignature = () => ({ key: decoder.readFixed(KEY_SIZE), signature: decoder.readFixed(SIGNATURE_SIZE) });
-  if (isDerived(kind) || kind === "track_keys") return decoder.readList(decodeSignature, 0, 0);
+  if (isDerived(fields) || kind === "track_keys") return decoder.readList(decodeSignature, 0, 0);
   const signatures = decoder.readList(decodeSignature, 1, kind === "genesis" || grant !== 0n ? 1 : 16);
   decoder.ensure(isAscending(signatures.map(({ key }) => key)), "signature keys are not strictly ascending");
   return signatures;
@@ -278,12 +304,12 @@ export function decodeEntry(data: Buffer): Entry {
   const { fields, stubSize } =
     kind === 1 ? decodeEvents(decoder) : { fields: decodeControlFields(decoder, kind), stubSize: 0 };
   const encodedFields = data.subarray(encodedHeader.length, decoder.offset);
-  if (!needsGrant(fields.kind)) {
+  if (!needsGrant(fields)) {
     decoder.ensure(!Object.values(header).some(Boolean), `nonzero header field in a ${fields.kind}`);
   } else {
     decoder.ensure(header.sequence !== 0n, "sequence 0");
   }
-  const signatures = decodeSignatures(decoder, fields.kind, header.grant);
+  const signatures = decodeSignatures(decoder, fields, header.grant);
   decoder.ensureEnd();
   decoder.ensure(data.length - stubSize <= MAX_ENTRY_SIZE, `entry exceeds ${MAX_ENTRY_SIZE} bytes`);
   return { ...header, data, encodedHeader, encodedFields, fields, signatures };

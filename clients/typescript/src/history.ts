@@ -1,6 +1,6 @@
 import { z } from "zod";
 import { encodeEventKey, KEY_SIZE } from "./encoding.js";
-import { type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.js";
+import { isDerived, type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.js";
 import { formatTarget } from "./erasure.js";
 import { ensure } from "./errors.js";
 import { listSpellings } from "./identifier.js";
@@ -139,8 +139,9 @@ function verifyRecords(shard: Shard, head: Head, file: ShardHistory): ProvedEntr
       : file.keys.some((key) => matchesSelector(shard.id, { keyHash: key.key_hash }, entry));
     ensure(isExpected, "invalid_proof", "the entry neither gives authority nor concerns one of the keys", position);
     const judged = acceptRecord(verifier, record);
-    if (!authorityRecords.has(proved))
-      entries.push({ shard: shard.name, record: judged, authority: copyGrantPath(verifier.state, entry.grant) });
+    if (authorityRecords.has(proved)) continue;
+    const authority = isDerived(entry.fields) ? [] : copyGrantPath(verifier.state, entry.grant);
+    entries.push({ shard: shard.name, record: judged, authority });
   }
   return entries;
 }
@@ -173,7 +174,7 @@ function verifyEvents(shard: Shard, { keys }: ShardHistory, entries: readonly Pr
       ]
         .flatMap((target) => tombstones.get(formatTarget(target))?.find((later) => later > position) ?? [])
         .sort(comparePositions);
-      const expected = firstTombstone ?? (history?.key ? 0n : position);
+      const expected = history ? (firstTombstone ?? (history.key ? 0n : position)) : position;
       const actual = isStub(event) ? event.erasedBy : 0n;
       ensure(
         actual === expected,

@@ -5,6 +5,7 @@ import type { Fields } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { formatOrigin, type Head, listSignerSets, parseHead } from "./head.js";
 import { applyFact } from "./key_facts.js";
+import { HOLD_FACT_TYPE } from "./legal_holds.js";
 import { Frontier, verifyInclusion } from "./merkle.js";
 import { getCountry } from "./names.js";
 import type { IncludedRecord, Inherit, InheritedRecord } from "./port_entries.js";
@@ -122,8 +123,8 @@ export class GrantImport {
   replaceAuthority(port: State, timestamp: bigint): void {
     for (const grant of this.state.grants.values()) grant.revokedAt = this.origins.get(grant.position)?.revokedAt ?? 0n;
     pruneGrants(this.state, timestamp);
-    const { grants, isTrackingKeys, revocations, charges } = this.state;
-    Object.assign(port, { grants, isTrackingKeys, revocations, charges });
+    const { grants, isTrackingKeys, revocations, charges, legalHolds } = this.state;
+    Object.assign(port, { grants, isTrackingKeys, revocations, charges, legalHolds });
   }
 }
 
@@ -174,7 +175,12 @@ export class InheritanceJudge {
       partial && inherit.index === BigInt(inheritance.entries.length),
       "the entry does not continue the import",
     );
-    if (inherit.part === "record") {
+    const { legalHolds } = partial.grants.state;
+    const isHold = inherit.part === "fact" && inherit.fact[0] === HOLD_FACT_TYPE;
+    ensureValid(isHold || inherit.part === "end" || !legalHolds.coversAllKeys, "the entry follows a legal hold");
+    if (isHold) {
+      legalHolds.applyFact(inherit.fact);
+    } else if (inherit.part === "record") {
       partial.grants.applyRecord(inherit.record, position);
     } else if (inherit.part === "fact") {
       partial.grants.applyFact(inherit.fact);

@@ -32,6 +32,17 @@ export class Frontier implements Tree {
     return Buffer.concat([encodeVarint(this.size), ...this.subtreeRoots]);
   }
 
+  /** Reports whether `path` leads from `leaf`, at `index` below the size, to the root of its complete subtree. */
+  includesLeaf(leaf: Buffer, index: bigint, path: readonly Buffer[]): boolean {
+    let end = this.size;
+    for (const root of this.subtreeRoots) {
+      const size = end & -end;
+      end -= size;
+      if (index >= end) return verifyInclusion(leaf, index - end, { size, root }, path);
+    }
+    return false;
+  }
+
   /** Returns the frontier of this tree followed by `leaves`. */
   appendLeaves(leaves: readonly Buffer[]): Frontier {
     const subtreeRoots = [...this.subtreeRoots];

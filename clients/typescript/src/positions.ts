@@ -15,6 +15,10 @@ export const KIND_NUMBERS = {
   configure: 9,
   split: 10,
   inherit: 11,
+  legal_hold: 17,
+  release_hold: 18,
+  retention: 19,
+  cutoff: 20,
 };
 
 /** Selects the entries of a kind, or those with an event or a tombstone target that has a key hash. */

@@ -100,7 +100,7 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
   const record = verifyRecord(shard, head, proof.record);
   const { entry, position } = record;
   const verifier = new Verifier(createInitialState(shard.id), true);
-  const needsAuthority = needsGrant(entry.fields.kind);
+  const needsAuthority = needsGrant(entry.fields);
   ensureProved(needsAuthority === "grants" in proof, `wrong members for the kind ${entry.fields.kind}`, position);
   if (!("grants" in proof)) {
     ensureProved(

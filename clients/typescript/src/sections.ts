@@ -1,7 +1,9 @@
 import { Decoder, encodeBytes, encodeUint8 } from "./encoding.js";
 import { keyFactsSection } from "./key_facts.js";
+import { legalHoldsSection } from "./legal_holds.js";
 import { inheritanceSection, splitsSection } from "./port_state.js";
 import { epochSection } from "./epoch.js";
+import { retentionSection } from "./retention.js";
 import type { State } from "./state.js";
 
 /** An optional part of the encoded state. An empty section is omitted. */
@@ -19,6 +21,8 @@ function getSections(): Map<number, StateSection> {
     [2, inheritanceSection],
     [3, keyFactsSection],
     [5, epochSection],
+    [6, legalHoldsSection],
+    [7, retentionSection],
   ]);
 }
 

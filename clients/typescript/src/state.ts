@@ -18,9 +18,11 @@ import {
   HASH_SIZE,
 } from "./encoding.js";
 import type { Revocation } from "./key_facts.js";
+import { LegalHolds } from "./legal_holds.js";
 import { Frontier } from "./merkle.js";
 import { decodeShardName } from "./names.js";
 import type { AcceptedSplit, Inheritance } from "./port_state.js";
+import type { RetentionState } from "./retention.js";
 import { decodeSections, encodeSections } from "./sections.js";
 
 const STATE_VERSION = 1;
@@ -63,6 +65,9 @@ export interface State {
   inheritance?: Inheritance;
   /** The encoded fields of the accepted epochs, if there are any. */
   epochs?: Buffer[];
+  legalHolds: LegalHolds;
+  /** Set from the first retention policy on. */
+  retention?: RetentionState;
 }
 
 /** Returns the state before position 1. */
@@ -81,6 +86,7 @@ export function createInitialState(shardId: Buffer): State {
     isTrackingKeys: false,
     revocations: new Map(),
     splits: [],
+    legalHolds: new LegalHolds(),
   };
 }
 
@@ -210,6 +216,7 @@ export function decodeState(data: Buffer): State {
     isTrackingKeys: false,
     revocations: new Map(),
     splits: [],
+    legalHolds: new LegalHolds(),
   };
   decodeSections(state, decoder);
   decoder.ensure(encodeState(state).equals(data), "non-canonical encoding");

@@ -27,6 +27,7 @@ import {
   type LogRecord,
 } from "./record.js";
 import { checkGenesisKeys, Registry } from "./registry.js";
+import { applyCutoff, applyRetentionPolicy, applyRetentionTombstone } from "./retention.js";
 import {
   applyBackfill,
   applyReinstatement,
@@ -145,7 +146,7 @@ export class Verifier {
   }
 
   private listIssuers({ entry, position }: HashedRecord): JudgedRecord["issuers"] {
-    if (!entry || isDerived(entry.fields.kind)) return [];
+    if (!entry || isDerived(entry.fields)) return [];
     const path = getGrantPath(this.state, entry.fields.kind === "genesis" ? position : entry.grant);
     return path.slice(1).map((issuer) => ({ grant: issuer.position, subject: issuer.subject }));
   }
@@ -183,6 +184,15 @@ export class Verifier {
     }
     ensure(this.state.inheritance?.openedAt !== 0n, "not_ready", "the port has not inherited its grants");
     this.sparseImport = undefined;
+    if (fields.kind === "cutoff") {
+      applyCutoff(this.state, record, fields);
+      return "";
+    }
+    if (fields.kind === "tombstone" && isDerived(fields)) {
+      if (!this.isSparse) applyRetentionTombstone(this.state, position, fields);
+      this.markPending(record);
+      return "";
+    }
     if (fields.kind === "revoke_key") {
       applyRevocation(this.state, record, fields, () => this.authenticateSigner(record));
       return "";
@@ -277,7 +287,7 @@ export class Verifier {
     signer: Grant,
     fields: Exclude<
       Fields,
-      { kind: "genesis" | "checkpoint" | "revoke_key" | "track_keys" | "inherit" | "epoch" | "backfill" }
+      { kind: "genesis" | "checkpoint" | "revoke_key" | "track_keys" | "inherit" | "epoch" | "backfill" | "cutoff" }
     >,
   ) {
     switch (fields.kind) {
@@ -316,7 +326,22 @@ export class Verifier {
       }
       case "tombstone":
         checkPermission(signer, "erase");
+        this.state.legalHolds.checkTargets(fields.targets);
         this.markPending(record);
+        break;
+      case "legal_hold":
+        checkPermission(signer, "configure");
+        if (!this.isSparse) this.state.legalHolds.addHold(fields);
+        break;
+      case "retention":
+        checkPermission(signer, "configure");
+        checkPermission(signer, "erase");
+        applyRetentionPolicy(this.state, record, fields);
+        break;
+      case "release_hold":
+        checkPermission(signer, "configure");
+        checkPermission(signer, "erase");
+        if (!this.isSparse) this.state.legalHolds.releaseHold(fields.id);
         break;
       case "attest":
         checkPermission(signer, "attest");

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
+import { ClientRequest } from "node:http";
 import { createServer } from "node:https";
 import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
 import { join } from "node:path";
@@ -276,7 +277,12 @@ test("a large entry is saved over a link of 512 kbit/s, and an oversized one is 
   assert.equal(await appendBytes(1 << 20), "refused entry_too_large");
 });
 
-test("an append with a timeout of 3 s leaves a silent replica for the others", async (context) => {
+// liveness.test.ts checks in virtual time how long that takes.
+test("an append leaves a silent replica for the others without the idle timeout", async (context) => {
+  const emitEvent = Reflect.get(ClientRequest.prototype, "emit") as (name: string, ...values: unknown[]) => boolean;
+  context.mock.method(ClientRequest.prototype, "emit", function (this: unknown, name: string, ...values: unknown[]) {
+    return name !== "timeout" && emitEvent.call(this, name, ...values);
+  });
   const silent = createTcpServer((socket) => socket.on("error", () => undefined).resume());
   await once(silent.listen(0, "127.0.0.1"), "listening");
   context.after(() => silent.close());
@@ -288,13 +294,11 @@ test("an append with a timeout of 3 s leaves a silent replica for the others", a
     (...[node, certificates, key]: Parameters<typeof createEndpoint>) =>
       createEndpoint(node.number === 1 ? { ...node, address } : node, certificates, key),
   );
-  let hasAskedAnother = false;
-  alterResponses(context, (response) => {
-    hasAskedAnother ||= "grants" in response;
-  });
-  const writer = cluster.createClient({ timeoutMs: 3000 }).createWriter(SHARD, 29);
-  await writer.appendEvents([createEvent("silent replica")]);
-  assert.ok(hasAskedAnother);
+  let connectionCount = 0;
+  silent.on("connection", () => connectionCount++);
+  const writer = cluster.createClient().createWriter(SHARD, 29);
+  assert.equal(getOutcome(await writer.appendEvents([createEvent("silent replica")])), "saved");
+  assert.ok(connectionCount > 0);
   assert.equal(getOutcome(await writer.appendEvents([createEvent("silent replica")])), "saved");
 });
 

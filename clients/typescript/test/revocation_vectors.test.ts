@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { verifyRegistry } from "../src/trust.js";
 import { checkLog, decodeHex, decodeRecord, type LogVector } from "./log_vectors.js";
 
-for (const topic of ["revocation", "backfill", "former_key"]) {
+for (const topic of ["party", "revocation", "backfill", "former_key", "legal_hold", "retention"]) {
   const { logs } = JSON.parse(
     readFileSync(new URL(`../../../../testdata/${topic}_vectors.json`, import.meta.url), "utf8"),
   ) as { logs: [LogVector, ...LogVector[]] };

@@ -45,7 +45,7 @@ func (a *Assembly) AddFragment(f *Fragment) {
 	}
 }
 
-// IsComplete reports whether the fragments suffice for DecodeRecords.
+// IsComplete reports whether the fragments suffice for VisitBlock.
 func (a *Assembly) IsComplete() bool { return a.shards != nil && a.filledCount == a.layout.NeededCount }
 
 // CountBytes returns the memory that the fragments hold.
@@ -58,12 +58,13 @@ func (a *Assembly) CountBytes() (byteCount int) {
 	return byteCount
 }
 
-// DecodeRecords returns the page's records, and empties the Assembly, which must be complete.
-func (a *Assembly) DecodeRecords() ([]byte, error) {
+// VisitBlock empties the Assembly, which must be complete. visit gets the page's records in compressed form,
+// which it must not keep, and the size that they claim to have.
+func (a *Assembly) VisitBlock(visit func(block []byte, recordBytes int) error) error {
 	defer a.releaseShards()
 	encoder, err := a.layout.getEncoder()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	shardBytes, shards := a.layout.getFragmentBytes(a.blockBytes), make([][]byte, len(a.shards))
 	block := getBuffer(shardBytes * a.layout.NeededCount)
@@ -78,14 +79,18 @@ func (a *Assembly) DecodeRecords() ([]byte, error) {
 		}
 	}
 	if err := encoder.ReconstructData(shards); err != nil {
-		return nil, err
+		return err
 	}
 	compressed := (*block)[:a.blockBytes]
-	if length, err := s2.DecodedLen(compressed); err != nil || length > maxPageBytes {
-		return nil, s2.ErrCorrupt
+	recordBytes, err := s2.DecodedLen(compressed)
+	if err != nil || recordBytes > maxPageBytes {
+		return s2.ErrCorrupt
 	}
-	return s2.Decode(nil, compressed)
+	return visit(compressed, recordBytes)
 }
+
+// DecodeBlock returns the records of a block from VisitBlock.
+func DecodeBlock(block []byte) ([]byte, error) { return s2.Decode(nil, block) }
 
 func (a *Assembly) releaseShards() {
 	for _, shard := range a.shards {

@@ -24,8 +24,15 @@ func TestAnySufficientFragmentsRebuildThePage(t *testing.T) {
 				t.Fatalf("after fragment %d, IsComplete = %t", index, assembly.IsComplete())
 			}
 		}
-		if actual, err := assembly.DecodeRecords(); err != nil || !bytes.Equal(actual, expected) {
-			t.Fatalf("DecodeRecords gave %d bytes and error %v, expected the %d encoded bytes", len(actual), err, len(expected))
+		var actual []byte
+		var claimedBytes int
+		err := assembly.VisitBlock(func(block []byte, recordBytes int) (err error) {
+			actual, err = DecodeBlock(block)
+			claimedBytes = recordBytes
+			return err
+		})
+		if err != nil || !bytes.Equal(actual, expected) || claimedBytes != len(expected) {
+			t.Fatalf("the block claims %d bytes, and gave %d and error %v; expected the %d encoded bytes", claimedBytes, len(actual), err, len(expected))
 		}
 	})
 }

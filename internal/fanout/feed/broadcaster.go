@@ -17,7 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
-// stripesPerReplica makes the code 4 of 6 with three replicas. See journal/striped-fan-out.md.
+// stripesPerReplica makes the code 4 of 6 with three replicas. See journal/decisions/striped-fan-out.md.
 const stripesPerReplica = 2
 
 // placement is a replica's part of a code that the stripes of any majority complete.

@@ -41,17 +41,24 @@ func (a *pageAssembly) addFragment(fragment *code.Fragment, link *parentLink) bo
 	return a.fragments.IsComplete() && a.agreedAnchor != nil
 }
 
-// decodePage takes any of the page's fragments.
-func (a *pageAssembly) decodePage(fragment *code.Fragment) (*api.Page, error) {
-	records, err := a.fragments.DecodeRecords()
+// decodePage takes any of the page's fragments. If backlog is not nil, it gets the records, which stay compressed.
+func (a *pageAssembly) decodePage(fragment *code.Fragment, backlog *backlogStore) (Page, error) {
+	page := Page{Page: new(api.Page)}
+	if err := transport.DecodeFrame(a.agreedAnchor, page.Page); err != nil {
+		return Page{}, err
+	}
+	page.FirstPosition, page.RecordCount, page.Records = fragment.First, uint32(fragment.Last-fragment.First+1), nil
+	err := a.fragments.VisitBlock(func(block []byte, recordBytes int) (err error) {
+		if backlog != nil {
+			page.stored = backlog.storeRecords(block, recordBytes)
+		} else {
+			page.Records, err = code.DecodeBlock(block)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, entry.Errorf(entry.CodeChainMismatch, "the fragments of positions %d to %d do not decode: %v", fragment.First, fragment.Last, err)
+		return Page{}, entry.Errorf(entry.CodeChainMismatch, "the fragments of positions %d to %d do not decode: %v", fragment.First, fragment.Last, err)
 	}
-	page := new(api.Page)
-	if err := transport.DecodeFrame(a.agreedAnchor, page); err != nil {
-		return nil, err
-	}
-	page.FirstPosition, page.RecordCount, page.Records = fragment.First, uint32(fragment.Last-fragment.First+1), records
 	return page, nil
 }
 

@@ -38,7 +38,7 @@ func (r *stripeReceiver) joinReplicas() {
 	r.goroutines.Go(r.repairWhenStalled)
 	var joinedNames sync.Map
 	for isLive := true; isLive; isLive = wait.Sleep(r.ctx, replicaListInterval) {
-		if isBehind := r.queue.hasReachedLimit(); r.isBehind.Swap(isBehind) != isBehind {
+		if isBehind := r.queue.countBytes() >= maxQueuedBytes; r.isBehind.Swap(isBehind) != isBehind {
 			r.demandChanged.Fire()
 		}
 		// The stream of pages handles an error.
@@ -245,7 +245,7 @@ func (m *membership) sendReports(ctx context.Context, conn *transport.Conn) {
 	for wait.Sleep(ctx, transport.TreeReportInterval) {
 		report := &api.TreeReport{
 			NewestPosition:   max(m.queue.getState().position, m.newestPosition.Load()),
-			BusyMicroseconds: m.busyMicroseconds.Load(), RelayedStripes: m.relayedStripes.Load(), VerifiedPosition: m.verifiedPosition.Load(),
+			BusyMicroseconds: uint64(m.busyTime.getTotal().Microseconds()), RelayedStripes: m.relayedStripes.Load(), VerifiedPosition: m.verifiedPosition.Load(),
 		}
 		report.Positions = m.listTreePositions(report.NewestPosition)
 		if proto.Equal(report, sent) && time.Since(sentAt) < maxReportInterval {

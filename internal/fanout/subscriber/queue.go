@@ -16,8 +16,10 @@ const (
 	// queue up are verified as one batch, so a consumer that falls behind becomes more efficient.
 	maxBatchBytes = 1 << 20
 	// maxQueuedBytes bounds the pages from stripes, which never wait for the consumer. Further ones are dropped, and
-	// repaired later. A consumer that catches up keeps them, so that its stream need only fill the gap (journal/catch-up.md).
+	// repaired later. A consumer that catches up keeps them, so that its stream need only fill the gap (journal/decisions/catch-up.md).
 	maxQueuedBytes = 512 << 20
+	// maxDecodedBytes is the size of the queue from which further pages from stripes go to the backlogStore.
+	maxDecodedBytes = 4 << 20
 )
 
 // sender is a connection that is held responsible for its pages.
@@ -31,11 +33,25 @@ type sender struct {
 type Page struct {
 	*api.Page
 	sender *sender
+	// stored is set in place of Records while the page is in a backlog.
+	stored *storedRecords
+}
+
+// loadRecords must be called on only one copy of p. Records that do not decode stay empty, so the page
+// fails its verification, which names the sender.
+func (p *Page) loadRecords() {
+	if p.stored != nil {
+		p.Records, p.stored = p.stored.takeRecords(), nil
+	}
 }
 
 func (p Page) countBytes() int {
 	const overheadBytes = 256
-	return overheadBytes + len(p.Records) + len(p.Head) + overheadBytes*len(p.ConsistencyProof)
+	recordBytes := len(p.Records)
+	if p.stored != nil {
+		recordBytes = p.stored.decodedBytes
+	}
+	return overheadBytes + recordBytes + len(p.Head) + overheadBytes*len(p.ConsistencyProof)
 }
 
 // pageQueue puts the pages of all connections in order. The zero value is at position 0.
@@ -65,11 +81,10 @@ func (q *pageQueue) getState() queueState {
 	return q.queueState
 }
 
-// hasReachedLimit reports whether further pages from stripes would be dropped.
-func (q *pageQueue) hasReachedLimit() bool {
+func (q *pageQueue) countBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.readyBytes+q.earlyBytes >= maxQueuedBytes
+	return q.readyBytes + q.earlyBytes
 }
 
 // addPage reports whether the queue now has every record up to the page's last.
@@ -97,6 +112,9 @@ func (q *pageQueue) addPage(added Page) (isContiguous bool) {
 func (q *pageQueue) appendReady(next Page) {
 	if transport.GetLastPosition(next.Page) <= q.position {
 		return
+	}
+	if next.FirstPosition != q.position+1 {
+		next.loadRecords()
 	}
 	// A page that cannot be trimmed fails its verification, which names the sender.
 	if trimmed, err := transport.TrimPage(next.Page, q.position+1); err == nil {

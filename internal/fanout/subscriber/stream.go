@@ -127,7 +127,7 @@ func (s *pageStream) handlePage(payload []byte) error {
 	if expected != 0 {
 		s.nextPosition.CompareAndSwap(expected, transport.GetLastPosition(page)+1)
 	}
-	s.queue.addPage(Page{page, &s.sender})
+	s.queue.addPage(Page{Page: page, sender: &s.sender})
 	return nil
 }
 

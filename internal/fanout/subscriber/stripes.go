@@ -23,6 +23,7 @@ const (
 type stripeReceiver struct {
 	*Subscriber
 	joinOnce sync.Once
+	backlog  backlogStore
 
 	// isBehind reports that the queue could not hold the live pages.
 	isBehind      atomic.Bool
@@ -101,11 +102,15 @@ func (r *stripeReceiver) addFragment(fragment *code.Fragment, link *parentLink) 
 	if completed == nil {
 		return nil
 	}
-	page, err := completed.decodePage(fragment)
+	var backlog *backlogStore
+	if r.queue.countBytes() >= maxDecodedBytes {
+		backlog = &r.backlog
+	}
+	page, err := completed.decodePage(fragment, backlog)
 	if err != nil {
 		return err
 	}
-	if r.queue.addPage(Page{page, &link.sender}) {
+	if page.sender = &link.sender; r.queue.addPage(page) {
 		r.deliveredCount.Add(1)
 		r.startDelivery()
 	}

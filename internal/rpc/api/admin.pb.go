@@ -1171,6 +1171,86 @@ func (x *CompactResponse) GetCompactedPosition() uint64 {
 	return 0
 }
 
+type ApplyRetentionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyRetentionRequest) Reset() {
+	*x = ApplyRetentionRequest{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyRetentionRequest) ProtoMessage() {}
+
+func (x *ApplyRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyRetentionRequest.ProtoReflect.Descriptor instead.
+func (*ApplyRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ApplyRetentionRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type ApplyRetentionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyRetentionResponse) Reset() {
+	*x = ApplyRetentionResponse{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyRetentionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyRetentionResponse) ProtoMessage() {}
+
+func (x *ApplyRetentionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyRetentionResponse.ProtoReflect.Descriptor instead.
+func (*ApplyRetentionResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1187,7 +1267,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1279,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1292,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -1254,7 +1334,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1346,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1359,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -1302,14 +1382,17 @@ type RecoveryPlan struct {
 	Position  uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	ChainHash []byte `protobuf:"bytes,2,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
 	// Descriptions of what the node repairs, adds and gives up.
-	Steps         []string `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Steps []string `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Every receipt through this position is kept. The later entries are not known to be committed,
+	// so a lost replica may have held others, with receipts.
+	CommittedPosition uint64 `protobuf:"varint,4,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1404,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1417,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryPlan) GetPosition() uint64 {
@@ -1358,6 +1441,13 @@ func (x *RecoveryPlan) GetSteps() []string {
 	return nil
 }
 
+func (x *RecoveryPlan) GetCommittedPosition() uint64 {
+	if x != nil {
+		return x.CommittedPosition
+	}
+	return 0
+}
+
 type PlanRecoveryRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Recovery *RecoverRequest        `protobuf:"bytes,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
@@ -1369,7 +1459,7 @@ type PlanRecoveryRequest struct {
 
 func (x *PlanRecoveryRequest) Reset() {
 	*x = PlanRecoveryRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1471,7 @@ func (x *PlanRecoveryRequest) String() string {
 func (*PlanRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1484,7 @@ func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanRecoveryRequest) GetRecovery() *RecoverRequest {
@@ -1425,7 +1515,7 @@ type PlanRecoveryResponse struct {
 
 func (x *PlanRecoveryResponse) Reset() {
 	*x = PlanRecoveryResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1527,7 @@ func (x *PlanRecoveryResponse) String() string {
 func (*PlanRecoveryResponse) ProtoMessage() {}
 
 func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1540,7 @@ func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanRecoveryResponse) GetPlan() *RecoveryPlan {
@@ -1492,7 +1582,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1594,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1607,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1544,7 +1634,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1646,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1659,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1590,7 +1680,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1692,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1705,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1641,7 +1731,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1743,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1756,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1689,7 +1779,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1791,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1804,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1750,7 +1840,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1852,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1865,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1889,7 +1979,10 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"@\n" +
 	"\x0fCompactResponse\x12-\n" +
-	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"\xa2\x01\n" +
+	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"-\n" +
+	"\x15ApplyRetentionRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"\x18\n" +
+	"\x16ApplyRetentionResponse\"\xa2\x01\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\fR\x05heads\x12\x1d\n" +
@@ -1899,12 +1992,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12_accept_loss_after\"g\n" +
 	"\x0fRecoverResponse\x12%\n" +
 	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\x12-\n" +
-	"\x04plan\x18- \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\"_\n" +
+	"\x04plan\x18- \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\"\x8e\x01\n" +
 	"\fRecoveryPlan\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x02 \x01(\fR\tchainHash\x12\x14\n" +
-	"\x05steps\x18\x03 \x03(\tR\x05steps\"s\n" +
+	"\x05steps\x18\x03 \x03(\tR\x05steps\x12-\n" +
+	"\x12committed_position\x18\x04 \x01(\x04R\x11committedPosition\"s\n" +
 	"\x13PlanRecoveryRequest\x127\n" +
 	"\brecovery\x18\x01 \x01(\v2\x1b.chainlog.v1.RecoverRequestR\brecovery\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"\x9f\x01\n" +
@@ -1929,12 +2023,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumedJ\x04\b\x04\x10\x05R\x0fprefix_position\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06grants\x18\x02 \x03(\fR\x06grants2\xa1\x06\n" +
+	"\x06grants\x18\x02 \x03(\fR\x06grants2\xfc\x06\n" +
 	"\fAdminService\x12O\n" +
 	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x10CompareChainHash\x12$.chainlog.v1.CompareChainHashRequest\x1a%.chainlog.v1.CompareChainHashResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x10CreateCheckpoint\x12$.chainlog.v1.CreateCheckpointRequest\x1a%.chainlog.v1.CreateCheckpointResponse\x12D\n" +
-	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12D\n" +
+	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12Y\n" +
+	"\x0eApplyRetention\x12\".chainlog.v1.ApplyRetentionRequest\x1a#.chainlog.v1.ApplyRetentionResponse\x12D\n" +
 	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12S\n" +
 	"\fPlanRecovery\x12 .chainlog.v1.PlanRecoveryRequest\x1a!.chainlog.v1.PlanRecoveryResponse\x12Y\n" +
 	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12V\n" +
@@ -1953,7 +2048,7 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
@@ -1971,17 +2066,19 @@ var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*CreateCheckpointResponse)(nil),   // 13: chainlog.v1.CreateCheckpointResponse
 	(*CompactRequest)(nil),             // 14: chainlog.v1.CompactRequest
 	(*CompactResponse)(nil),            // 15: chainlog.v1.CompactResponse
-	(*RecoverRequest)(nil),             // 16: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 17: chainlog.v1.RecoverResponse
-	(*RecoveryPlan)(nil),               // 18: chainlog.v1.RecoveryPlan
-	(*PlanRecoveryRequest)(nil),        // 19: chainlog.v1.PlanRecoveryRequest
-	(*PlanRecoveryResponse)(nil),       // 20: chainlog.v1.PlanRecoveryResponse
-	(*TakeOverStoreRequest)(nil),       // 21: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 22: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 23: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 24: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 25: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 26: chainlog.v1.ListLiveGrantsResponse
+	(*ApplyRetentionRequest)(nil),      // 16: chainlog.v1.ApplyRetentionRequest
+	(*ApplyRetentionResponse)(nil),     // 17: chainlog.v1.ApplyRetentionResponse
+	(*RecoverRequest)(nil),             // 18: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 19: chainlog.v1.RecoverResponse
+	(*RecoveryPlan)(nil),               // 20: chainlog.v1.RecoveryPlan
+	(*PlanRecoveryRequest)(nil),        // 21: chainlog.v1.PlanRecoveryRequest
+	(*PlanRecoveryResponse)(nil),       // 22: chainlog.v1.PlanRecoveryResponse
+	(*TakeOverStoreRequest)(nil),       // 23: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 24: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 25: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 26: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 27: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 28: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
@@ -1993,29 +2090,31 @@ var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	4,  // 6: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
 	5,  // 7: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
 	7,  // 8: chainlog.v1.AppendStages.stages:type_name -> chainlog.v1.AppendStage
-	18, // 9: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	16, // 10: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
-	18, // 11: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	20, // 9: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	18, // 10: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
+	20, // 11: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
 	0,  // 12: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
 	10, // 13: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
 	12, // 14: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
 	14, // 15: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	16, // 16: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	19, // 17: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
-	25, // 18: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	21, // 19: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	23, // 20: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 21: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	11, // 22: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	13, // 23: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	15, // 24: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	17, // 25: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	20, // 26: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
-	26, // 27: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	22, // 28: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	24, // 29: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
+	16, // 16: chainlog.v1.AdminService.ApplyRetention:input_type -> chainlog.v1.ApplyRetentionRequest
+	18, // 17: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	21, // 18: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
+	27, // 19: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	23, // 20: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	25, // 21: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 22: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	11, // 23: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	13, // 24: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	15, // 25: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	17, // 26: chainlog.v1.AdminService.ApplyRetention:output_type -> chainlog.v1.ApplyRetentionResponse
+	19, // 27: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	22, // 28: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	28, // 29: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	24, // 30: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	26, // 31: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -2027,14 +2126,14 @@ func file_chainlog_v1_admin_proto_init() {
 		return
 	}
 	file_chainlog_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

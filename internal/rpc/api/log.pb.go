@@ -5,7 +5,7 @@
 // source: chainlog/v1/log.proto
 
 // The log's API. Signed and hashed structures travel as bytes in the encodings
-// of docs/format.md. Positions start at 1.
+// of docs/reference/format.md. Positions start at 1.
 
 package api
 
@@ -474,7 +474,7 @@ func (x *AppendResponse) GetCreditEntriesPerSecond() uint32 {
 }
 
 // ReceiptProof ties all saved results of one response to one majority-signed head.
-// The writer computes the head's root; see "Receipts" in docs/format.md.
+// The writer computes the head's root; see "Receipts" in docs/reference/format.md.
 type ReceiptProof struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	HeadSize uint64                 `protobuf:"varint,1,opt,name=head_size,json=headSize,proto3" json:"head_size,omitempty"`
@@ -801,7 +801,7 @@ type GetWriterStateRequest struct {
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The next_grant of the previous response.
 	FromGrant uint64 `protobuf:"varint,3,opt,name=from_grant,json=fromGrant,proto3" json:"from_grant,omitempty"`
-	// Also list the grants that the key has not accepted. docs/client.md has the rule.
+	// Also list the grants that the key has not accepted. docs/reference/client.md has the rule.
 	IncludeUnaccepted bool `protobuf:"varint,4,opt,name=include_unaccepted,json=includeUnaccepted,proto3" json:"include_unaccepted,omitempty"`
 	// Fill former_grants.
 	IncludeFormer bool `protobuf:"varint,5,opt,name=include_former,json=includeFormer,proto3" json:"include_former,omitempty"`
@@ -1477,7 +1477,7 @@ func (x *FormerGrant) GetRotatedAt() uint64 {
 type WriterGrant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The permission bits of docs/format.md.
+	// The permission bits of docs/reference/format.md.
 	Permissions  uint32   `protobuf:"varint,2,opt,name=permissions,proto3" json:"permissions,omitempty"`
 	TypePrefixes []string `protobuf:"bytes,3,rep,name=type_prefixes,json=typePrefixes,proto3" json:"type_prefixes,omitempty"`
 	// Unix microseconds.
@@ -1494,6 +1494,7 @@ type WriterGrant struct {
 	Targets []uint64 `protobuf:"varint,10,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	// The key that signed the grant.
 	IssuerKey     []byte `protobuf:"bytes,80,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
+	Party         string `protobuf:"bytes,110,opt,name=party,proto3" json:"party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1604,13 @@ func (x *WriterGrant) GetIssuerKey() []byte {
 		return x.IssuerKey
 	}
 	return nil
+}
+
+func (x *WriterGrant) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
 }
 
 type StreamState struct {
@@ -2799,6 +2807,146 @@ func (x *FindRecordsResponse) GetNextPosition() uint64 {
 	return 0
 }
 
+type FindOwnRecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// As in FindPositionsRequest. Empty selects every key.
+	KeyHashes    []byte `protobuf:"bytes,2,opt,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	FromPosition uint64 `protobuf:"varint,3,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
+	// Inclusive and required. The call waits for a head that covers it.
+	ToPosition    uint64 `protobuf:"varint,4,opt,name=to_position,json=toPosition,proto3" json:"to_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOwnRecordsRequest) Reset() {
+	*x = FindOwnRecordsRequest{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOwnRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOwnRecordsRequest) ProtoMessage() {}
+
+func (x *FindOwnRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOwnRecordsRequest.ProtoReflect.Descriptor instead.
+func (*FindOwnRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FindOwnRecordsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *FindOwnRecordsRequest) GetKeyHashes() []byte {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *FindOwnRecordsRequest) GetFromPosition() uint64 {
+	if x != nil {
+		return x.FromPosition
+	}
+	return 0
+}
+
+func (x *FindOwnRecordsRequest) GetToPosition() uint64 {
+	if x != nil {
+		return x.ToPosition
+	}
+	return 0
+}
+
+type FindOwnRecordsResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Head             []byte                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	RegistryPosition uint64                 `protobuf:"varint,2,opt,name=registry_position,json=registryPosition,proto3" json:"registry_position,omitempty"`
+	// At most 1,000, or 2.5 MiB.
+	Records []*ProvedRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// The from_position of the next call, also after an empty list; 0 when the search is complete.
+	NextPosition  uint64 `protobuf:"varint,4,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOwnRecordsResponse) Reset() {
+	*x = FindOwnRecordsResponse{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOwnRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOwnRecordsResponse) ProtoMessage() {}
+
+func (x *FindOwnRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOwnRecordsResponse.ProtoReflect.Descriptor instead.
+func (*FindOwnRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *FindOwnRecordsResponse) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *FindOwnRecordsResponse) GetRegistryPosition() uint64 {
+	if x != nil {
+		return x.RegistryPosition
+	}
+	return 0
+}
+
+func (x *FindOwnRecordsResponse) GetRecords() []*ProvedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *FindOwnRecordsResponse) GetNextPosition() uint64 {
+	if x != nil {
+		return x.NextPosition
+	}
+	return 0
+}
+
 type FindPositionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2823,7 +2971,7 @@ type FindPositionsRequest struct {
 
 func (x *FindPositionsRequest) Reset() {
 	*x = FindPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2983,7 @@ func (x *FindPositionsRequest) String() string {
 func (*FindPositionsRequest) ProtoMessage() {}
 
 func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2996,7 @@ func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindPositionsRequest) GetShard() string {
@@ -2943,7 +3091,7 @@ func (*FindPositionsRequest_Kind) isFindPositionsRequest_Selector() {}
 
 func (*FindPositionsRequest_KeyHashes) isFindPositionsRequest_Selector() {}
 
-// FindPositionsResponse completes a position list of docs/format.md. For one
+// FindPositionsResponse completes a position list of docs/reference/format.md. For one
 // request, honest replicas return the same positions, last_position and root.
 type FindPositionsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2961,7 +3109,7 @@ type FindPositionsResponse struct {
 
 func (x *FindPositionsResponse) Reset() {
 	*x = FindPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3121,7 @@ func (x *FindPositionsResponse) String() string {
 func (*FindPositionsResponse) ProtoMessage() {}
 
 func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3134,7 @@ func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FindPositionsResponse) GetPositions() []uint64 {
@@ -3039,7 +3187,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3199,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3212,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -3104,7 +3252,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3264,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3277,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -3181,7 +3329,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3341,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3354,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -3245,7 +3393,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3405,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3418,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -3288,7 +3436,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3448,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3461,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -3349,7 +3497,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[42]
+	mi := &file_chainlog_v1_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3509,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[42]
+	mi := &file_chainlog_v1_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3522,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relay) GetAddress() string {
@@ -3522,7 +3670,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
-	"rotated_at\x18\x03 \x01(\x04R\trotatedAt\"\xe2\x02\n" +
+	"rotated_at\x18\x03 \x01(\x04R\trotatedAt\"\xf8\x02\n" +
 	"\vWriterGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
 	"\vpermissions\x18\x02 \x01(\rR\vpermissions\x12#\n" +
@@ -3536,7 +3684,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\atargets\x18\n" +
 	" \x03(\x04R\atargets\x12\x1d\n" +
 	"\n" +
-	"issuer_key\x18P \x01(\fR\tissuerKey\"J\n" +
+	"issuer_key\x18P \x01(\fR\tissuerKey\x12\x14\n" +
+	"\x05party\x18n \x01(\tR\x05party\"J\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"\x9e\x01\n" +
@@ -3623,6 +3772,18 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x123\n" +
 	"\arecords\x18\x03 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\x12#\n" +
+	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"\x92\x01\n" +
+	"\x15FindOwnRecordsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x02 \x01(\fR\tkeyHashes\x12#\n" +
+	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x1f\n" +
+	"\vto_position\x18\x04 \x01(\x04R\n" +
+	"toPosition\"\xb3\x01\n" +
+	"\x16FindOwnRecordsResponse\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
+	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x123\n" +
+	"\arecords\x18\x03 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\x12#\n" +
 	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"\x89\x02\n" +
 	"\x14FindPositionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
@@ -3680,7 +3841,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rAppendService\x12A\n" +
 	"\x06Append\x12\x1a.chainlog.v1.AppendRequest\x1a\x1b.chainlog.v1.AppendResponse\x12J\n" +
 	"\tGetLeader\x12\x1d.chainlog.v1.GetLeaderRequest\x1a\x1e.chainlog.v1.GetLeaderResponse\x12Y\n" +
-	"\x0eGetWriterState\x12\".chainlog.v1.GetWriterStateRequest\x1a#.chainlog.v1.GetWriterStateResponse2\xdf\x06\n" +
+	"\x0eGetWriterState\x12\".chainlog.v1.GetWriterStateRequest\x1a#.chainlog.v1.GetWriterStateResponse2\xba\a\n" +
 	"\vReadService\x12D\n" +
 	"\aGetHead\x12\x1b.chainlog.v1.GetHeadRequest\x1a\x1c.chainlog.v1.GetHeadResponse\x12S\n" +
 	"\fGetPositions\x12 .chainlog.v1.GetPositionsRequest\x1a!.chainlog.v1.GetPositionsResponse\x12h\n" +
@@ -3689,7 +3850,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04Read\x12\x18.chainlog.v1.ReadRequest\x1a\x19.chainlog.v1.ReadResponse\x12M\n" +
 	"\n" +
 	"GetRecords\x12\x1e.chainlog.v1.GetRecordsRequest\x1a\x1f.chainlog.v1.GetRecordsResponse\x12P\n" +
-	"\vFindRecords\x12\x1f.chainlog.v1.FindRecordsRequest\x1a .chainlog.v1.FindRecordsResponse\x12V\n" +
+	"\vFindRecords\x12\x1f.chainlog.v1.FindRecordsRequest\x1a .chainlog.v1.FindRecordsResponse\x12Y\n" +
+	"\x0eFindOwnRecords\x12\".chainlog.v1.FindOwnRecordsRequest\x1a#.chainlog.v1.FindOwnRecordsResponse\x12V\n" +
 	"\rFindPositions\x12!.chainlog.v1.FindPositionsRequest\x1a\".chainlog.v1.FindPositionsResponse\x12V\n" +
 	"\rGetCheckpoint\x12!.chainlog.v1.GetCheckpointRequest\x1a\".chainlog.v1.GetCheckpointResponse\x12h\n" +
 	"\x13CheckReadPermission\x12'.chainlog.v1.CheckReadPermissionRequest\x1a(.chainlog.v1.CheckReadPermissionResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
@@ -3707,7 +3869,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3745,14 +3907,16 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*GetRecordsResponse)(nil),          // 33: chainlog.v1.GetRecordsResponse
 	(*FindRecordsRequest)(nil),          // 34: chainlog.v1.FindRecordsRequest
 	(*FindRecordsResponse)(nil),         // 35: chainlog.v1.FindRecordsResponse
-	(*FindPositionsRequest)(nil),        // 36: chainlog.v1.FindPositionsRequest
-	(*FindPositionsResponse)(nil),       // 37: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 38: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 39: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 40: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 41: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 42: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 43: chainlog.v1.Relay
+	(*FindOwnRecordsRequest)(nil),       // 36: chainlog.v1.FindOwnRecordsRequest
+	(*FindOwnRecordsResponse)(nil),      // 37: chainlog.v1.FindOwnRecordsResponse
+	(*FindPositionsRequest)(nil),        // 38: chainlog.v1.FindPositionsRequest
+	(*FindPositionsResponse)(nil),       // 39: chainlog.v1.FindPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 40: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 41: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 42: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 43: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 44: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 45: chainlog.v1.Relay
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3775,38 +3939,41 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	28, // 17: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
 	31, // 18: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
 	31, // 19: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 20: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 21: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 22: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 23: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	20, // 24: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	22, // 25: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	24, // 26: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	26, // 27: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	29, // 28: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	32, // 29: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	34, // 30: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	36, // 31: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	38, // 32: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	40, // 33: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 34: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 35: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	12, // 36: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	21, // 37: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	23, // 38: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	25, // 39: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	27, // 40: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	30, // 41: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	33, // 42: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	35, // 43: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	37, // 44: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	39, // 45: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	41, // 46: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	31, // 20: chainlog.v1.FindOwnRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 21: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 22: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 23: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 24: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	20, // 25: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	22, // 26: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	24, // 27: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	26, // 28: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	29, // 29: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	32, // 30: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	34, // 31: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	36, // 32: chainlog.v1.ReadService.FindOwnRecords:input_type -> chainlog.v1.FindOwnRecordsRequest
+	38, // 33: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	40, // 34: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	42, // 35: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 36: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 37: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	12, // 38: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	21, // 39: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	23, // 40: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	25, // 41: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	27, // 42: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	30, // 43: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	33, // 44: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	35, // 45: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	37, // 46: chainlog.v1.ReadService.FindOwnRecords:output_type -> chainlog.v1.FindOwnRecordsResponse
+	39, // 47: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	41, // 48: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	43, // 49: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3821,19 +3988,19 @@ func file_chainlog_v1_log_proto_init() {
 		(*FindRecordsRequest_Kind)(nil),
 		(*FindRecordsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[35].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[37].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[37].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

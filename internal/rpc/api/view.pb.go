@@ -198,7 +198,12 @@ type Shipment struct {
 	LastType     string                 `protobuf:"bytes,6,opt,name=last_type,json=lastType,proto3" json:"last_type,omitempty"`
 	LastPayload  []byte                 `protobuf:"bytes,7,opt,name=last_payload,json=lastPayload,proto3" json:"last_payload,omitempty"`
 	// The open holds on the shipment and its containers; customs_hold is set if there is one.
-	Holds         []*Hold `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
+	// The latest 32 claims since the hand-over that decides the holder.
+	Claims    []*Claim `protobuf:"bytes,110,rep,name=claims,proto3" json:"claims,omitempty"`
+	LastShard string   `protobuf:"bytes,20,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`
+	// The event time of the hand-over that decides the holder, in Unix microseconds.
+	HolderTime    *int64 `protobuf:"varint,21,opt,name=holder_time,json=holderTime,proto3,oneof" json:"holder_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +294,97 @@ func (x *Shipment) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Shipment) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *Shipment) GetLastShard() string {
+	if x != nil {
+		return x.LastShard
+	}
+	return ""
+}
+
+func (x *Shipment) GetHolderTime() int64 {
+	if x != nil && x.HolderTime != nil {
+		return *x.HolderTime
+	}
+	return 0
+}
+
+// Claim is a hand-over to holder that does not count, because party, that of its grant, did not hold the shipment.
+type Claim struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Holder   string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Party    string                 `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The log's time, in Unix microseconds.
+	Timestamp     int64 `protobuf:"varint,20,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Claim) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Claim) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Claim) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Claim) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Hold is an open customs hold, with the entry that opened it.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -297,14 +393,17 @@ type Hold struct {
 	Key      string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The entry's grant, followed by its issuers up to the root keys.
-	Authority     []*GrantSubject `protobuf:"bytes,4,rep,name=authority,proto3" json:"authority,omitempty"`
+	Authority []*GrantSubject `protobuf:"bytes,4,rep,name=authority,proto3" json:"authority,omitempty"`
+	// The log's time, in Unix microseconds.
+	Timestamp     int64  `protobuf:"varint,20,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Shard         string `protobuf:"bytes,21,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[4]
+	mi := &file_chainlog_v1_view_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +415,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[4]
+	mi := &file_chainlog_v1_view_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +428,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{4}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hold) GetName() string {
@@ -360,6 +459,20 @@ func (x *Hold) GetAuthority() []*GrantSubject {
 	return nil
 }
 
+func (x *Hold) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Hold) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
 type GrantSubject struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -370,7 +483,7 @@ type GrantSubject struct {
 
 func (x *GrantSubject) Reset() {
 	*x = GrantSubject{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[5]
+	mi := &file_chainlog_v1_view_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +495,7 @@ func (x *GrantSubject) String() string {
 func (*GrantSubject) ProtoMessage() {}
 
 func (x *GrantSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[5]
+	mi := &file_chainlog_v1_view_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +508,7 @@ func (x *GrantSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantSubject.ProtoReflect.Descriptor instead.
 func (*GrantSubject) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantSubject) GetGrant() uint64 {
@@ -410,6 +523,557 @@ func (x *GrantSubject) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+type GetOwnShipmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The view merges these shards and their predecessors. The first one's wait_ms applies to all.
+	Queries       []*ViewQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	Key           string       `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwnShipmentRequest) Reset() {
+	*x = GetOwnShipmentRequest{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwnShipmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwnShipmentRequest) ProtoMessage() {}
+
+func (x *GetOwnShipmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwnShipmentRequest.ProtoReflect.Descriptor instead.
+func (*GetOwnShipmentRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetOwnShipmentRequest) GetQueries() []*ViewQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *GetOwnShipmentRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type GetOwnShipmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query.
+	Positions []uint64 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// Empty for every other key, whether or not it has a row.
+	Holder      string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	CustomsHold bool   `protobuf:"varint,3,opt,name=customs_hold,json=customsHold,proto3" json:"customs_hold,omitempty"`
+	// Set if customs_hold is false, but omits a container whose holds the holder may not read.
+	IsHoldUnknown bool `protobuf:"varint,4,opt,name=is_hold_unknown,json=isHoldUnknown,proto3" json:"is_hold_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwnShipmentResponse) Reset() {
+	*x = GetOwnShipmentResponse{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwnShipmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwnShipmentResponse) ProtoMessage() {}
+
+func (x *GetOwnShipmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwnShipmentResponse.ProtoReflect.Descriptor instead.
+func (*GetOwnShipmentResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetOwnShipmentResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *GetOwnShipmentResponse) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *GetOwnShipmentResponse) GetCustomsHold() bool {
+	if x != nil {
+		return x.CustomsHold
+	}
+	return false
+}
+
+func (x *GetOwnShipmentResponse) GetIsHoldUnknown() bool {
+	if x != nil {
+		return x.IsHoldUnknown
+	}
+	return false
+}
+
+type ListOwnHoldingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetOwnShipmentRequest.
+	Queries []*ViewQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	Party   string       `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	// As in ListHoldingsRequest.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The last key of the previous response.
+	AfterKey      []byte `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnHoldingsRequest) Reset() {
+	*x = ListOwnHoldingsRequest{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnHoldingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnHoldingsRequest) ProtoMessage() {}
+
+func (x *ListOwnHoldingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnHoldingsRequest.ProtoReflect.Descriptor instead.
+func (*ListOwnHoldingsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListOwnHoldingsRequest) GetQueries() []*ViewQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *ListOwnHoldingsRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *ListOwnHoldingsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListOwnHoldingsRequest) GetAfterKey() []byte {
+	if x != nil {
+		return x.AfterKey
+	}
+	return nil
+}
+
+type ListOwnHoldingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query.
+	Positions []uint64 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// In ascending order.
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Truncated     bool     `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnHoldingsResponse) Reset() {
+	*x = ListOwnHoldingsResponse{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnHoldingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnHoldingsResponse) ProtoMessage() {}
+
+func (x *ListOwnHoldingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnHoldingsResponse.ProtoReflect.Descriptor instead.
+func (*ListOwnHoldingsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListOwnHoldingsResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ListOwnHoldingsResponse) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListOwnHoldingsResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetOwnShipmentRequest.
+	Queries []*ViewQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	// Exactly one of these is set.
+	Key   string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Party string `protobuf:"bytes,3,opt,name=party,proto3" json:"party,omitempty"`
+	// Answer like GetOwnShipment or ListOwnHoldings, which needs only read-own.
+	IsOwn         bool `protobuf:"varint,4,opt,name=is_own,json=isOwn,proto3" json:"is_own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WatchRequest) GetQueries() []*ViewQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetIsOwn() bool {
+	if x != nil {
+		return x.IsOwn
+	}
+	return false
+}
+
+// WatchResponse is empty for a heartbeat, which the view sends every 5 s. The first update has the whole state.
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard whose change caused the update.
+	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The positions that the state reflects, including those of predecessors.
+	Positions map[string]uint64 `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in GetShipmentResponse. With is_own it has only holder and customs_hold, and is absent unless a party of the caller is the holder.
+	Shipment *Shipment `protobuf:"bytes,3,opt,name=shipment,proto3" json:"shipment,omitempty"`
+	// As in GetOwnShipmentResponse.
+	IsHoldUnknown bool `protobuf:"varint,4,opt,name=is_hold_unknown,json=isHoldUnknown,proto3" json:"is_hold_unknown,omitempty"`
+	// The change of the party's holdings, each in ascending order.
+	AddedKeys   [][]byte `protobuf:"bytes,5,rep,name=added_keys,json=addedKeys,proto3" json:"added_keys,omitempty"`
+	RemovedKeys [][]byte `protobuf:"bytes,6,rep,name=removed_keys,json=removedKeys,proto3" json:"removed_keys,omitempty"`
+	// The next update continues these lists.
+	IsPartial     bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WatchResponse) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *WatchResponse) GetPositions() map[string]uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetShipment() *Shipment {
+	if x != nil {
+		return x.Shipment
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetIsHoldUnknown() bool {
+	if x != nil {
+		return x.IsHoldUnknown
+	}
+	return false
+}
+
+func (x *WatchResponse) GetAddedKeys() [][]byte {
+	if x != nil {
+		return x.AddedKeys
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetRemovedKeys() [][]byte {
+	if x != nil {
+		return x.RemovedKeys
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+type ListRowsOnHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Query *ViewQuery             `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	// The previous page's next_key_hash.
+	AfterKeyHash  []byte `protobuf:"bytes,2,opt,name=after_key_hash,json=afterKeyHash,proto3" json:"after_key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRowsOnHoldRequest) Reset() {
+	*x = ListRowsOnHoldRequest{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRowsOnHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRowsOnHoldRequest) ProtoMessage() {}
+
+func (x *ListRowsOnHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRowsOnHoldRequest.ProtoReflect.Descriptor instead.
+func (*ListRowsOnHoldRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListRowsOnHoldRequest) GetQuery() *ViewQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *ListRowsOnHoldRequest) GetAfterKeyHash() []byte {
+	if x != nil {
+		return x.AfterKeyHash
+	}
+	return nil
+}
+
+type ListRowsOnHoldResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The version of the custody view, which fixes the encoding of a state.
+	ViewVersion uint32 `protobuf:"varint,2,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
+	// Each state has only the holds. A key is empty if all of its events are erased.
+	Rows []*StoredRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Empty on the last page.
+	NextKeyHash   []byte `protobuf:"bytes,4,opt,name=next_key_hash,json=nextKeyHash,proto3" json:"next_key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRowsOnHoldResponse) Reset() {
+	*x = ListRowsOnHoldResponse{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRowsOnHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRowsOnHoldResponse) ProtoMessage() {}
+
+func (x *ListRowsOnHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRowsOnHoldResponse.ProtoReflect.Descriptor instead.
+func (*ListRowsOnHoldResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListRowsOnHoldResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ListRowsOnHoldResponse) GetViewVersion() uint32 {
+	if x != nil {
+		return x.ViewVersion
+	}
+	return 0
+}
+
+func (x *ListRowsOnHoldResponse) GetRows() []*StoredRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ListRowsOnHoldResponse) GetNextKeyHash() []byte {
+	if x != nil {
+		return x.NextKeyHash
+	}
+	return nil
 }
 
 type GetRowsRequest struct {
@@ -429,7 +1093,7 @@ type GetRowsRequest struct {
 
 func (x *GetRowsRequest) Reset() {
 	*x = GetRowsRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[6]
+	mi := &file_chainlog_v1_view_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +1105,7 @@ func (x *GetRowsRequest) String() string {
 func (*GetRowsRequest) ProtoMessage() {}
 
 func (x *GetRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[6]
+	mi := &file_chainlog_v1_view_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +1118,7 @@ func (x *GetRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRowsRequest.ProtoReflect.Descriptor instead.
 func (*GetRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRowsRequest) GetQuery() *ViewQuery {
@@ -508,7 +1172,7 @@ type GetRowsResponse struct {
 
 func (x *GetRowsResponse) Reset() {
 	*x = GetRowsResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[7]
+	mi := &file_chainlog_v1_view_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +1184,7 @@ func (x *GetRowsResponse) String() string {
 func (*GetRowsResponse) ProtoMessage() {}
 
 func (x *GetRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[7]
+	mi := &file_chainlog_v1_view_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +1197,7 @@ func (x *GetRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRowsResponse.ProtoReflect.Descriptor instead.
 func (*GetRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRowsResponse) GetPosition() uint64 {
@@ -585,7 +1249,7 @@ type StoredRow struct {
 
 func (x *StoredRow) Reset() {
 	*x = StoredRow{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[8]
+	mi := &file_chainlog_v1_view_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +1261,7 @@ func (x *StoredRow) String() string {
 func (*StoredRow) ProtoMessage() {}
 
 func (x *StoredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[8]
+	mi := &file_chainlog_v1_view_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +1274,7 @@ func (x *StoredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRow.ProtoReflect.Descriptor instead.
 func (*StoredRow) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredRow) GetKey() []byte {
@@ -659,7 +1323,7 @@ type ListHoldingsRequest struct {
 
 func (x *ListHoldingsRequest) Reset() {
 	*x = ListHoldingsRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[9]
+	mi := &file_chainlog_v1_view_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +1335,7 @@ func (x *ListHoldingsRequest) String() string {
 func (*ListHoldingsRequest) ProtoMessage() {}
 
 func (x *ListHoldingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[9]
+	mi := &file_chainlog_v1_view_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +1348,7 @@ func (x *ListHoldingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldingsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldingsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListHoldingsRequest) GetQuery() *ViewQuery {
@@ -748,7 +1412,7 @@ type ListHoldingsResponse struct {
 
 func (x *ListHoldingsResponse) Reset() {
 	*x = ListHoldingsResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[10]
+	mi := &file_chainlog_v1_view_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +1424,7 @@ func (x *ListHoldingsResponse) String() string {
 func (*ListHoldingsResponse) ProtoMessage() {}
 
 func (x *ListHoldingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[10]
+	mi := &file_chainlog_v1_view_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1437,7 @@ func (x *ListHoldingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldingsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldingsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListHoldingsResponse) GetPosition() uint64 {
@@ -829,7 +1493,7 @@ type ListIndexedKeysRequest struct {
 
 func (x *ListIndexedKeysRequest) Reset() {
 	*x = ListIndexedKeysRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	mi := &file_chainlog_v1_view_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1505,7 @@ func (x *ListIndexedKeysRequest) String() string {
 func (*ListIndexedKeysRequest) ProtoMessage() {}
 
 func (x *ListIndexedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	mi := &file_chainlog_v1_view_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1518,7 @@ func (x *ListIndexedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexedKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListIndexedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListIndexedKeysRequest) GetQuery() *ViewQuery {
@@ -889,7 +1553,7 @@ type ListIndexedKeysResponse struct {
 
 func (x *ListIndexedKeysResponse) Reset() {
 	*x = ListIndexedKeysResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	mi := &file_chainlog_v1_view_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1565,7 @@ func (x *ListIndexedKeysResponse) String() string {
 func (*ListIndexedKeysResponse) ProtoMessage() {}
 
 func (x *ListIndexedKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	mi := &file_chainlog_v1_view_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1578,7 @@ func (x *ListIndexedKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexedKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListIndexedKeysResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListIndexedKeysResponse) GetPosition() uint64 {
@@ -963,7 +1627,7 @@ type ListExpiredCandidatesRequest struct {
 
 func (x *ListExpiredCandidatesRequest) Reset() {
 	*x = ListExpiredCandidatesRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	mi := &file_chainlog_v1_view_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1639,7 @@ func (x *ListExpiredCandidatesRequest) String() string {
 func (*ListExpiredCandidatesRequest) ProtoMessage() {}
 
 func (x *ListExpiredCandidatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	mi := &file_chainlog_v1_view_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1652,7 @@ func (x *ListExpiredCandidatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListExpiredCandidatesRequest.ProtoReflect.Descriptor instead.
 func (*ListExpiredCandidatesRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListExpiredCandidatesRequest) GetQueries() []*ViewQuery {
@@ -1019,7 +1683,7 @@ type ListExpiredCandidatesResponse struct {
 
 func (x *ListExpiredCandidatesResponse) Reset() {
 	*x = ListExpiredCandidatesResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	mi := &file_chainlog_v1_view_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1695,7 @@ func (x *ListExpiredCandidatesResponse) String() string {
 func (*ListExpiredCandidatesResponse) ProtoMessage() {}
 
 func (x *ListExpiredCandidatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	mi := &file_chainlog_v1_view_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1708,7 @@ func (x *ListExpiredCandidatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListExpiredCandidatesResponse.ProtoReflect.Descriptor instead.
 func (*ListExpiredCandidatesResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListExpiredCandidatesResponse) GetPositions() []uint64 {
@@ -1077,7 +1741,7 @@ type GetDigestRequest struct {
 
 func (x *GetDigestRequest) Reset() {
 	*x = GetDigestRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[15]
+	mi := &file_chainlog_v1_view_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1753,7 @@ func (x *GetDigestRequest) String() string {
 func (*GetDigestRequest) ProtoMessage() {}
 
 func (x *GetDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[15]
+	mi := &file_chainlog_v1_view_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1766,7 @@ func (x *GetDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestRequest.ProtoReflect.Descriptor instead.
 func (*GetDigestRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetDigestRequest) GetQuery() *ViewQuery {
@@ -1125,7 +1789,7 @@ type GetDigestResponse struct {
 
 func (x *GetDigestResponse) Reset() {
 	*x = GetDigestResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[16]
+	mi := &file_chainlog_v1_view_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1801,7 @@ func (x *GetDigestResponse) String() string {
 func (*GetDigestResponse) ProtoMessage() {}
 
 func (x *GetDigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[16]
+	mi := &file_chainlog_v1_view_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1814,7 @@ func (x *GetDigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestResponse.ProtoReflect.Descriptor instead.
 func (*GetDigestResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetDigestResponse) GetPosition() uint64 {
@@ -1189,7 +1853,7 @@ type GetViewStatusRequest struct {
 
 func (x *GetViewStatusRequest) Reset() {
 	*x = GetViewStatusRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[17]
+	mi := &file_chainlog_v1_view_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1865,7 @@ func (x *GetViewStatusRequest) String() string {
 func (*GetViewStatusRequest) ProtoMessage() {}
 
 func (x *GetViewStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[17]
+	mi := &file_chainlog_v1_view_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1878,7 @@ func (x *GetViewStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetViewStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetViewStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{26}
 }
 
 type GetViewStatusResponse struct {
@@ -1226,7 +1890,7 @@ type GetViewStatusResponse struct {
 
 func (x *GetViewStatusResponse) Reset() {
 	*x = GetViewStatusResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[18]
+	mi := &file_chainlog_v1_view_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1902,7 @@ func (x *GetViewStatusResponse) String() string {
 func (*GetViewStatusResponse) ProtoMessage() {}
 
 func (x *GetViewStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[18]
+	mi := &file_chainlog_v1_view_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1915,7 @@ func (x *GetViewStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetViewStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetViewStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetViewStatusResponse) GetShards() []*ViewShardStatus {
@@ -1279,7 +1943,7 @@ type ViewShardStatus struct {
 
 func (x *ViewShardStatus) Reset() {
 	*x = ViewShardStatus{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[19]
+	mi := &file_chainlog_v1_view_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1955,7 @@ func (x *ViewShardStatus) String() string {
 func (*ViewShardStatus) ProtoMessage() {}
 
 func (x *ViewShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[19]
+	mi := &file_chainlog_v1_view_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1968,7 @@ func (x *ViewShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewShardStatus.ProtoReflect.Descriptor instead.
 func (*ViewShardStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ViewShardStatus) GetShard() string {
@@ -1370,7 +2034,7 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"d\n" +
 	"\x13GetShipmentResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x121\n" +
-	"\bshipment\x18\x02 \x01(\v2\x15.chainlog.v1.ShipmentR\bshipment\"\x92\x02\n" +
+	"\bshipment\x18\x02 \x01(\v2\x15.chainlog.v1.ShipmentR\bshipment\"\x93\x03\n" +
 	"\bShipment\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12!\n" +
 	"\fcustoms_hold\x18\x02 \x01(\bR\vcustomsHold\x12\x1c\n" +
@@ -1380,15 +2044,71 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\rlast_position\x18\x05 \x01(\x04R\flastPosition\x12\x1b\n" +
 	"\tlast_type\x18\x06 \x01(\tR\blastType\x12!\n" +
 	"\flast_payload\x18\a \x01(\fR\vlastPayload\x12'\n" +
-	"\x05holds\x18\b \x03(\v2\x11.chainlog.v1.HoldR\x05holds\"\x81\x01\n" +
+	"\x05holds\x18\b \x03(\v2\x11.chainlog.v1.HoldR\x05holds\x12*\n" +
+	"\x06claims\x18n \x03(\v2\x12.chainlog.v1.ClaimR\x06claims\x12\x1d\n" +
+	"\n" +
+	"last_shard\x18\x14 \x01(\tR\tlastShard\x12$\n" +
+	"\vholder_time\x18\x15 \x01(\x03H\x00R\n" +
+	"holderTime\x88\x01\x01B\x0e\n" +
+	"\f_holder_time\"o\n" +
+	"\x05Claim\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05party\x18\x02 \x01(\tR\x05party\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
+	"\ttimestamp\x18\x14 \x01(\x03R\ttimestamp\"\xb5\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x127\n" +
-	"\tauthority\x18\x04 \x03(\v2\x19.chainlog.v1.GrantSubjectR\tauthority\">\n" +
+	"\tauthority\x18\x04 \x03(\v2\x19.chainlog.v1.GrantSubjectR\tauthority\x12\x1c\n" +
+	"\ttimestamp\x18\x14 \x01(\x03R\ttimestamp\x12\x14\n" +
+	"\x05shard\x18\x15 \x01(\tR\x05shard\">\n" +
 	"\fGrantSubject\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\xbd\x01\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"[\n" +
+	"\x15GetOwnShipmentRequest\x120\n" +
+	"\aqueries\x18\x01 \x03(\v2\x16.chainlog.v1.ViewQueryR\aqueries\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x99\x01\n" +
+	"\x16GetOwnShipmentResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12!\n" +
+	"\fcustoms_hold\x18\x03 \x01(\bR\vcustomsHold\x12&\n" +
+	"\x0fis_hold_unknown\x18\x04 \x01(\bR\risHoldUnknown\"\x93\x01\n" +
+	"\x16ListOwnHoldingsRequest\x120\n" +
+	"\aqueries\x18\x01 \x03(\v2\x16.chainlog.v1.ViewQueryR\aqueries\x12\x14\n" +
+	"\x05party\x18\x02 \x01(\tR\x05party\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tafter_key\x18\x04 \x01(\fR\bafterKey\"i\n" +
+	"\x17ListOwnHoldingsResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1c\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\x7f\n" +
+	"\fWatchRequest\x120\n" +
+	"\aqueries\x18\x01 \x03(\v2\x16.chainlog.v1.ViewQueryR\aqueries\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
+	"\x05party\x18\x03 \x01(\tR\x05party\x12\x15\n" +
+	"\x06is_own\x18\x04 \x01(\bR\x05isOwn\"\xe8\x02\n" +
+	"\rWatchResponse\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12G\n" +
+	"\tpositions\x18\x02 \x03(\v2).chainlog.v1.WatchResponse.PositionsEntryR\tpositions\x121\n" +
+	"\bshipment\x18\x03 \x01(\v2\x15.chainlog.v1.ShipmentR\bshipment\x12&\n" +
+	"\x0fis_hold_unknown\x18\x04 \x01(\bR\risHoldUnknown\x12\x1d\n" +
+	"\n" +
+	"added_keys\x18\x05 \x03(\fR\taddedKeys\x12!\n" +
+	"\fremoved_keys\x18\x06 \x03(\fR\vremovedKeys\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\x1a<\n" +
+	"\x0ePositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"k\n" +
+	"\x15ListRowsOnHoldRequest\x12,\n" +
+	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12$\n" +
+	"\x0eafter_key_hash\x18\x02 \x01(\fR\fafterKeyHash\"\xa7\x01\n" +
+	"\x16ListRowsOnHoldResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
+	"\fview_version\x18\x02 \x01(\rR\vviewVersion\x12*\n" +
+	"\x04rows\x18\x03 \x03(\v2\x16.chainlog.v1.StoredRowR\x04rows\x12\"\n" +
+	"\rnext_key_hash\x18\x04 \x01(\fR\vnextKeyHash\"\xbd\x01\n" +
 	"\x0eGetRowsRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
@@ -1455,11 +2175,15 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\rrestored_from\x18\x05 \x01(\x04R\frestoredFrom\x12/\n" +
 	"\x13attested_checkpoint\x18\x06 \x01(\x04R\x12attestedCheckpoint\x12\x1f\n" +
 	"\valarm_count\x18\a \x01(\x04R\n" +
-	"alarmCount2\xec\x04\n" +
+	"alarmCount2\xc2\a\n" +
 	"\vViewService\x12P\n" +
 	"\vGetShipment\x12\x1f.chainlog.v1.GetShipmentRequest\x1a .chainlog.v1.GetShipmentResponse\x12S\n" +
-	"\fListHoldings\x12 .chainlog.v1.ListHoldingsRequest\x1a!.chainlog.v1.ListHoldingsResponse\x12D\n" +
-	"\aGetRows\x12\x1b.chainlog.v1.GetRowsRequest\x1a\x1c.chainlog.v1.GetRowsResponse\x12\\\n" +
+	"\fListHoldings\x12 .chainlog.v1.ListHoldingsRequest\x1a!.chainlog.v1.ListHoldingsResponse\x12Y\n" +
+	"\x0eGetOwnShipment\x12\".chainlog.v1.GetOwnShipmentRequest\x1a#.chainlog.v1.GetOwnShipmentResponse\x12\\\n" +
+	"\x0fListOwnHoldings\x12#.chainlog.v1.ListOwnHoldingsRequest\x1a$.chainlog.v1.ListOwnHoldingsResponse\x12@\n" +
+	"\x05Watch\x12\x19.chainlog.v1.WatchRequest\x1a\x1a.chainlog.v1.WatchResponse0\x01\x12D\n" +
+	"\aGetRows\x12\x1b.chainlog.v1.GetRowsRequest\x1a\x1c.chainlog.v1.GetRowsResponse\x12Y\n" +
+	"\x0eListRowsOnHold\x12\".chainlog.v1.ListRowsOnHoldRequest\x1a#.chainlog.v1.ListRowsOnHoldResponse\x12\\\n" +
 	"\x0fListIndexedKeys\x12#.chainlog.v1.ListIndexedKeysRequest\x1a$.chainlog.v1.ListIndexedKeysResponse\x12n\n" +
 	"\x15ListExpiredCandidates\x12).chainlog.v1.ListExpiredCandidatesRequest\x1a*.chainlog.v1.ListExpiredCandidatesResponse\x12J\n" +
 	"\tGetDigest\x12\x1d.chainlog.v1.GetDigestRequest\x1a\x1e.chainlog.v1.GetDigestResponse\x12V\n" +
@@ -1477,60 +2201,86 @@ func file_chainlog_v1_view_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_view_proto_rawDescData
 }
 
-var file_chainlog_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_chainlog_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_chainlog_v1_view_proto_goTypes = []any{
 	(*ViewQuery)(nil),                     // 0: chainlog.v1.ViewQuery
 	(*GetShipmentRequest)(nil),            // 1: chainlog.v1.GetShipmentRequest
 	(*GetShipmentResponse)(nil),           // 2: chainlog.v1.GetShipmentResponse
 	(*Shipment)(nil),                      // 3: chainlog.v1.Shipment
-	(*Hold)(nil),                          // 4: chainlog.v1.Hold
-	(*GrantSubject)(nil),                  // 5: chainlog.v1.GrantSubject
-	(*GetRowsRequest)(nil),                // 6: chainlog.v1.GetRowsRequest
-	(*GetRowsResponse)(nil),               // 7: chainlog.v1.GetRowsResponse
-	(*StoredRow)(nil),                     // 8: chainlog.v1.StoredRow
-	(*ListHoldingsRequest)(nil),           // 9: chainlog.v1.ListHoldingsRequest
-	(*ListHoldingsResponse)(nil),          // 10: chainlog.v1.ListHoldingsResponse
-	(*ListIndexedKeysRequest)(nil),        // 11: chainlog.v1.ListIndexedKeysRequest
-	(*ListIndexedKeysResponse)(nil),       // 12: chainlog.v1.ListIndexedKeysResponse
-	(*ListExpiredCandidatesRequest)(nil),  // 13: chainlog.v1.ListExpiredCandidatesRequest
-	(*ListExpiredCandidatesResponse)(nil), // 14: chainlog.v1.ListExpiredCandidatesResponse
-	(*GetDigestRequest)(nil),              // 15: chainlog.v1.GetDigestRequest
-	(*GetDigestResponse)(nil),             // 16: chainlog.v1.GetDigestResponse
-	(*GetViewStatusRequest)(nil),          // 17: chainlog.v1.GetViewStatusRequest
-	(*GetViewStatusResponse)(nil),         // 18: chainlog.v1.GetViewStatusResponse
-	(*ViewShardStatus)(nil),               // 19: chainlog.v1.ViewShardStatus
+	(*Claim)(nil),                         // 4: chainlog.v1.Claim
+	(*Hold)(nil),                          // 5: chainlog.v1.Hold
+	(*GrantSubject)(nil),                  // 6: chainlog.v1.GrantSubject
+	(*GetOwnShipmentRequest)(nil),         // 7: chainlog.v1.GetOwnShipmentRequest
+	(*GetOwnShipmentResponse)(nil),        // 8: chainlog.v1.GetOwnShipmentResponse
+	(*ListOwnHoldingsRequest)(nil),        // 9: chainlog.v1.ListOwnHoldingsRequest
+	(*ListOwnHoldingsResponse)(nil),       // 10: chainlog.v1.ListOwnHoldingsResponse
+	(*WatchRequest)(nil),                  // 11: chainlog.v1.WatchRequest
+	(*WatchResponse)(nil),                 // 12: chainlog.v1.WatchResponse
+	(*ListRowsOnHoldRequest)(nil),         // 13: chainlog.v1.ListRowsOnHoldRequest
+	(*ListRowsOnHoldResponse)(nil),        // 14: chainlog.v1.ListRowsOnHoldResponse
+	(*GetRowsRequest)(nil),                // 15: chainlog.v1.GetRowsRequest
+	(*GetRowsResponse)(nil),               // 16: chainlog.v1.GetRowsResponse
+	(*StoredRow)(nil),                     // 17: chainlog.v1.StoredRow
+	(*ListHoldingsRequest)(nil),           // 18: chainlog.v1.ListHoldingsRequest
+	(*ListHoldingsResponse)(nil),          // 19: chainlog.v1.ListHoldingsResponse
+	(*ListIndexedKeysRequest)(nil),        // 20: chainlog.v1.ListIndexedKeysRequest
+	(*ListIndexedKeysResponse)(nil),       // 21: chainlog.v1.ListIndexedKeysResponse
+	(*ListExpiredCandidatesRequest)(nil),  // 22: chainlog.v1.ListExpiredCandidatesRequest
+	(*ListExpiredCandidatesResponse)(nil), // 23: chainlog.v1.ListExpiredCandidatesResponse
+	(*GetDigestRequest)(nil),              // 24: chainlog.v1.GetDigestRequest
+	(*GetDigestResponse)(nil),             // 25: chainlog.v1.GetDigestResponse
+	(*GetViewStatusRequest)(nil),          // 26: chainlog.v1.GetViewStatusRequest
+	(*GetViewStatusResponse)(nil),         // 27: chainlog.v1.GetViewStatusResponse
+	(*ViewShardStatus)(nil),               // 28: chainlog.v1.ViewShardStatus
+	nil,                                   // 29: chainlog.v1.WatchResponse.PositionsEntry
 }
 var file_chainlog_v1_view_proto_depIdxs = []int32{
 	0,  // 0: chainlog.v1.GetShipmentRequest.query:type_name -> chainlog.v1.ViewQuery
 	3,  // 1: chainlog.v1.GetShipmentResponse.shipment:type_name -> chainlog.v1.Shipment
-	4,  // 2: chainlog.v1.Shipment.holds:type_name -> chainlog.v1.Hold
-	5,  // 3: chainlog.v1.Hold.authority:type_name -> chainlog.v1.GrantSubject
-	0,  // 4: chainlog.v1.GetRowsRequest.query:type_name -> chainlog.v1.ViewQuery
-	8,  // 5: chainlog.v1.GetRowsResponse.rows:type_name -> chainlog.v1.StoredRow
-	0,  // 6: chainlog.v1.ListHoldingsRequest.query:type_name -> chainlog.v1.ViewQuery
-	0,  // 7: chainlog.v1.ListIndexedKeysRequest.query:type_name -> chainlog.v1.ViewQuery
-	0,  // 8: chainlog.v1.ListExpiredCandidatesRequest.queries:type_name -> chainlog.v1.ViewQuery
-	0,  // 9: chainlog.v1.GetDigestRequest.query:type_name -> chainlog.v1.ViewQuery
-	19, // 10: chainlog.v1.GetViewStatusResponse.shards:type_name -> chainlog.v1.ViewShardStatus
-	1,  // 11: chainlog.v1.ViewService.GetShipment:input_type -> chainlog.v1.GetShipmentRequest
-	9,  // 12: chainlog.v1.ViewService.ListHoldings:input_type -> chainlog.v1.ListHoldingsRequest
-	6,  // 13: chainlog.v1.ViewService.GetRows:input_type -> chainlog.v1.GetRowsRequest
-	11, // 14: chainlog.v1.ViewService.ListIndexedKeys:input_type -> chainlog.v1.ListIndexedKeysRequest
-	13, // 15: chainlog.v1.ViewService.ListExpiredCandidates:input_type -> chainlog.v1.ListExpiredCandidatesRequest
-	15, // 16: chainlog.v1.ViewService.GetDigest:input_type -> chainlog.v1.GetDigestRequest
-	17, // 17: chainlog.v1.ViewService.GetViewStatus:input_type -> chainlog.v1.GetViewStatusRequest
-	2,  // 18: chainlog.v1.ViewService.GetShipment:output_type -> chainlog.v1.GetShipmentResponse
-	10, // 19: chainlog.v1.ViewService.ListHoldings:output_type -> chainlog.v1.ListHoldingsResponse
-	7,  // 20: chainlog.v1.ViewService.GetRows:output_type -> chainlog.v1.GetRowsResponse
-	12, // 21: chainlog.v1.ViewService.ListIndexedKeys:output_type -> chainlog.v1.ListIndexedKeysResponse
-	14, // 22: chainlog.v1.ViewService.ListExpiredCandidates:output_type -> chainlog.v1.ListExpiredCandidatesResponse
-	16, // 23: chainlog.v1.ViewService.GetDigest:output_type -> chainlog.v1.GetDigestResponse
-	18, // 24: chainlog.v1.ViewService.GetViewStatus:output_type -> chainlog.v1.GetViewStatusResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 2: chainlog.v1.Shipment.holds:type_name -> chainlog.v1.Hold
+	4,  // 3: chainlog.v1.Shipment.claims:type_name -> chainlog.v1.Claim
+	6,  // 4: chainlog.v1.Hold.authority:type_name -> chainlog.v1.GrantSubject
+	0,  // 5: chainlog.v1.GetOwnShipmentRequest.queries:type_name -> chainlog.v1.ViewQuery
+	0,  // 6: chainlog.v1.ListOwnHoldingsRequest.queries:type_name -> chainlog.v1.ViewQuery
+	0,  // 7: chainlog.v1.WatchRequest.queries:type_name -> chainlog.v1.ViewQuery
+	29, // 8: chainlog.v1.WatchResponse.positions:type_name -> chainlog.v1.WatchResponse.PositionsEntry
+	3,  // 9: chainlog.v1.WatchResponse.shipment:type_name -> chainlog.v1.Shipment
+	0,  // 10: chainlog.v1.ListRowsOnHoldRequest.query:type_name -> chainlog.v1.ViewQuery
+	17, // 11: chainlog.v1.ListRowsOnHoldResponse.rows:type_name -> chainlog.v1.StoredRow
+	0,  // 12: chainlog.v1.GetRowsRequest.query:type_name -> chainlog.v1.ViewQuery
+	17, // 13: chainlog.v1.GetRowsResponse.rows:type_name -> chainlog.v1.StoredRow
+	0,  // 14: chainlog.v1.ListHoldingsRequest.query:type_name -> chainlog.v1.ViewQuery
+	0,  // 15: chainlog.v1.ListIndexedKeysRequest.query:type_name -> chainlog.v1.ViewQuery
+	0,  // 16: chainlog.v1.ListExpiredCandidatesRequest.queries:type_name -> chainlog.v1.ViewQuery
+	0,  // 17: chainlog.v1.GetDigestRequest.query:type_name -> chainlog.v1.ViewQuery
+	28, // 18: chainlog.v1.GetViewStatusResponse.shards:type_name -> chainlog.v1.ViewShardStatus
+	1,  // 19: chainlog.v1.ViewService.GetShipment:input_type -> chainlog.v1.GetShipmentRequest
+	18, // 20: chainlog.v1.ViewService.ListHoldings:input_type -> chainlog.v1.ListHoldingsRequest
+	7,  // 21: chainlog.v1.ViewService.GetOwnShipment:input_type -> chainlog.v1.GetOwnShipmentRequest
+	9,  // 22: chainlog.v1.ViewService.ListOwnHoldings:input_type -> chainlog.v1.ListOwnHoldingsRequest
+	11, // 23: chainlog.v1.ViewService.Watch:input_type -> chainlog.v1.WatchRequest
+	15, // 24: chainlog.v1.ViewService.GetRows:input_type -> chainlog.v1.GetRowsRequest
+	13, // 25: chainlog.v1.ViewService.ListRowsOnHold:input_type -> chainlog.v1.ListRowsOnHoldRequest
+	20, // 26: chainlog.v1.ViewService.ListIndexedKeys:input_type -> chainlog.v1.ListIndexedKeysRequest
+	22, // 27: chainlog.v1.ViewService.ListExpiredCandidates:input_type -> chainlog.v1.ListExpiredCandidatesRequest
+	24, // 28: chainlog.v1.ViewService.GetDigest:input_type -> chainlog.v1.GetDigestRequest
+	26, // 29: chainlog.v1.ViewService.GetViewStatus:input_type -> chainlog.v1.GetViewStatusRequest
+	2,  // 30: chainlog.v1.ViewService.GetShipment:output_type -> chainlog.v1.GetShipmentResponse
+	19, // 31: chainlog.v1.ViewService.ListHoldings:output_type -> chainlog.v1.ListHoldingsResponse
+	8,  // 32: chainlog.v1.ViewService.GetOwnShipment:output_type -> chainlog.v1.GetOwnShipmentResponse
+	10, // 33: chainlog.v1.ViewService.ListOwnHoldings:output_type -> chainlog.v1.ListOwnHoldingsResponse
+	12, // 34: chainlog.v1.ViewService.Watch:output_type -> chainlog.v1.WatchResponse
+	16, // 35: chainlog.v1.ViewService.GetRows:output_type -> chainlog.v1.GetRowsResponse
+	14, // 36: chainlog.v1.ViewService.ListRowsOnHold:output_type -> chainlog.v1.ListRowsOnHoldResponse
+	21, // 37: chainlog.v1.ViewService.ListIndexedKeys:output_type -> chainlog.v1.ListIndexedKeysResponse
+	23, // 38: chainlog.v1.ViewService.ListExpiredCandidates:output_type -> chainlog.v1.ListExpiredCandidatesResponse
+	25, // 39: chainlog.v1.ViewService.GetDigest:output_type -> chainlog.v1.GetDigestResponse
+	27, // 40: chainlog.v1.ViewService.GetViewStatus:output_type -> chainlog.v1.GetViewStatusResponse
+	30, // [30:41] is the sub-list for method output_type
+	19, // [19:30] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_view_proto_init() }
@@ -1538,13 +2288,14 @@ func file_chainlog_v1_view_proto_init() {
 	if File_chainlog_v1_view_proto != nil {
 		return
 	}
+	file_chainlog_v1_view_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_view_proto_rawDesc), len(file_chainlog_v1_view_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,12 +18,12 @@ import (
 
 // NewAnchorCertificate returns a self-signed CA certificate of key. A standard TLS client that
 // trusts it accepts the server that holds key, under any host name.
-func NewAnchorCertificate(key ed25519.PrivateKey) ([]byte, error) {
+func NewAnchorCertificate(key crypto.Signer) ([]byte, error) {
 	template := newAnchorTemplate(key)
 	return x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 }
 
-func newAnchorTemplate(key ed25519.PrivateKey) *x509.Certificate {
+func newAnchorTemplate(key crypto.Signer) *x509.Certificate {
 	publicKey := entry.PublicKey(key.Public().(ed25519.PublicKey))
 	template := newCertificateTemplate()
 	// The anchors in one trust store need distinct names.
@@ -39,12 +39,15 @@ func (s *Server) selectCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate
 	own := s.GetCertificate()
 	// BoringSSL verifies Ed25519 in a certificate, but does not offer it for the handshake.
 	supportsEd25519 := slices.Contains(hello.SignatureSchemes, tls.Ed25519)
-	ownKey, isEd25519 := own.PrivateKey.(ed25519.PrivateKey)
+	ownKey, isEd25519 := own.PrivateKey.(crypto.Signer)
+	if isEd25519 {
+		_, isEd25519 = ownKey.Public().(ed25519.PublicKey)
+	}
 	isFramed := len(hello.SupportedProtos) > 0 && strings.HasPrefix(hello.SupportedProtos[0], "chainlog-")
 	if !isEd25519 || isFramed || supportsEd25519 && !s.IsSelfSigned {
 		return own, nil
 	}
-	var key crypto.Signer = ownKey
+	key := ownKey
 	if !supportsEd25519 {
 		var err error
 		if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -93,7 +94,7 @@ func GetPeer(ctx context.Context) Peer {
 
 // NewCertificate returns a self-signed certificate, with which a client or a
 // relay proves possession of key. Nothing but the key in it is ever checked.
-func NewCertificate(key ed25519.PrivateKey) (*tls.Certificate, error) {
+func NewCertificate(key crypto.Signer) (*tls.Certificate, error) {
 	template := newCertificateTemplate()
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {

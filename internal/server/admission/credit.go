@@ -24,6 +24,6 @@ func (q *Queue[T]) ComputeCredit(source *Source[T], entryBytes int64) Credit {
 	return Credit{
 		// The minimum lets a source with a backlog show that it is not interactive.
 		EntryCount:       1 + countEntries(max(shareBytes, creditGain*float64(computeInteractiveBytes(entryBytes)))),
-		EntriesPerSecond: countEntries(shareBytes / (q.window.baseDelay + q.window.getTargetDelay()/2).Seconds()),
+		EntriesPerSecond: countEntries(shareBytes / (q.window.getPathDelay() + q.window.getTargetDelay()/2).Seconds()),
 	}
 }

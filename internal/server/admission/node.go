@@ -25,6 +25,10 @@ const (
 	eventOverheadBytes = 256
 	// nodeInterval is the period over which a Node measures its commit rate and counts its backlogged shards.
 	nodeInterval = 250 * time.Millisecond
+	// Below this commit rate, a long delay is more likely jitter than a queue.
+	maxCollapsedBytesPerSecond = 3 * minBytesPerSecond
+	// The first intervals of any backlog have a low commit rate.
+	minCollapsedIntervalCount = 3
 	// The floor of background work lets rewrites meet the erasure deadline, and uploads and backfills outpace the log.
 	minBackgroundBytesPerSecond = 32 << 20
 	backgroundCommitRatio       = 2
@@ -42,6 +46,8 @@ type Node struct {
 	intervalStart     time.Time
 	current, previous nodeLoad
 	commitRate        float64
+	// collapsedIntervalCount consecutive intervals had a backlog, and a commit rate below maxCollapsedBytesPerSecond.
+	collapsedIntervalCount int
 	// backgroundTime is when the background work so far would have ended at the rate of its floor.
 	backgroundTime time.Time
 }
@@ -65,6 +71,9 @@ func (n *Node) lockAt(now time.Time) {
 		n.commitRate = float64(n.current.committedBytes) / elapsed.Seconds()
 		if n.intervalStart, n.previous, n.current = now, n.current, (nodeLoad{}); elapsed >= 2*nodeInterval {
 			n.previous = nodeLoad{}
+		}
+		if n.collapsedIntervalCount++; n.previous.backloggedShardCount == 0 || n.commitRate >= maxCollapsedBytesPerSecond {
+			n.collapsedIntervalCount = 0
 		}
 	}
 }
@@ -97,6 +106,13 @@ func (n *Node) recordBacklog(now, previousTime time.Time, excessDelay time.Durat
 		reservedBytes = max(reservedBytes, minBytesPerSecond*min(excessDelay, maxExcessDelay).Seconds())
 	}
 	return int64(reservedBytes / float64(max(n.current.backloggedShardCount, n.previous.backloggedShardCount, 1)))
+}
+
+// hasCollapsed reports whether the node has recently committed about as little as the minimum windows of a shard allow, despite a backlog.
+func (n *Node) hasCollapsed(now time.Time) bool {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
+	return n.collapsedIntervalCount >= minCollapsedIntervalCount
 }
 
 // isCongested reports whether appends have recently queued on the node.

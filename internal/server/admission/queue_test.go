@@ -1,15 +1,11 @@
 package admission
 
 import (
-	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const entryBytes = 1500
@@ -44,10 +40,11 @@ type bottleneck struct {
 	baseDelay      time.Duration
 	// batchTime is the server's time for a batch, whatever its size.
 	batchTime time.Duration
-	// maxJitter bounds a random further delay, which takes none of the server's time and keeps the order.
-	maxJitter      time.Duration
-	random         *rand.Rand
-	lastEndTime    time.Time
+	// drawJitter, if not nil, returns a further delay, which takes none of the server's time and keeps the order.
+	drawJitter  func() time.Duration
+	lastEndTime time.Time
+	// isOneShard makes each queue apply the entries of all uploads.
+	isOneShard     bool
 	uploads        []*upload
 	now, busyUntil time.Time
 	completions    map[time.Time][]func()
@@ -81,8 +78,8 @@ func (b *bottleneck) runFor(duration time.Duration) (utilization float64) {
 func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
 	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0) + b.batchTime + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
 	endTime := b.busyUntil.Add(b.baseDelay).Round(time.Millisecond)
-	if b.maxJitter > 0 {
-		endTime = endTime.Add(max(time.Duration(b.random.Int64N(int64(b.maxJitter))).Round(time.Millisecond), b.lastEndTime.Sub(endTime)))
+	if b.drawJitter != nil {
+		endTime = endTime.Add(max(b.drawJitter().Round(time.Millisecond), b.lastEndTime.Sub(endTime)))
 		b.lastEndTime = endTime
 	}
 	b.completions[endTime] = append(b.completions[endTime], func() {
@@ -92,6 +89,11 @@ func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
 		}
 		q.RecordSample(b.now, batch.Ticket, true)
 		q.RecordCommit(b.now, batch.ByteCount, b.now.UnixMicro())
+		for _, u := range b.uploads {
+			if b.isOneShard && u.queue != q {
+				u.queue.RecordCommit(b.now, batch.ByteCount, b.now.UnixMicro())
+			}
+		}
 		b.maxDelay = max(b.maxDelay, b.now.Sub(batch.Ticket.admittedAt))
 	})
 }
@@ -112,30 +114,6 @@ func TestWindowFillsTheBottleneckWithAShortQueueAsItChanges(t *testing.T) {
 			t.Errorf("at %.0f bytes per second and a base delay of %s, utilization is %.2f and the longest delay %s", b.bytesPerSecond, b.baseDelay, utilization, b.maxDelay)
 		}
 	}
-}
-
-func TestBacklogKeepsAMinimumRateWithJitter(t *testing.T) {
-	for _, maxJitter := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
-		b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
-		b.maxJitter, b.random = maxJitter, rand.New(rand.NewPCG(1, 1))
-		b.runFor(5 * probeInterval)
-		// Drains take the rest.
-		rate, expected := b.runFor(10*probeInterval)*b.bytesPerSecond, 0.5*minBytesPerSecond
-		if t.Logf("with a jitter of %s, the rate is %.0f bytes per second", maxJitter, rate); rate < expected {
-			t.Errorf("expected at least %.0f", expected)
-		}
-	}
-}
-
-func TestBacklogFillsABottleneckWithJitter(t *testing.T) {
-	b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
-	b.maxJitter, b.random = 80*time.Millisecond, rand.New(rand.NewPCG(1, 1))
-	b.runFor(5 * probeInterval)
-	var failure error
-	if utilization := b.runFor(10 * probeInterval); utilization < 0.85 {
-		failure = fmt.Errorf("the utilization is %.3f, expected at least 0.85", utilization)
-	}
-	testutil.ExpectFailure(t, "the utilization is", failure)
 }
 
 func TestFixedCostOfBatchesDoesNotFillTheBottleneck(t *testing.T) {
@@ -217,4 +195,24 @@ func TestBackgroundWorkKeepsItsFloorOnlyWhileTheNodeIsCongested(t *testing.T) {
 			time.Sleep(nodeInterval)
 		}
 	})
+}
+
+func TestSlowStartMultipliesOnlyTheBytesOfBacklogs(t *testing.T) {
+	const interactiveSourceCount = 30
+	q, now := NewQueue[*Charge](&Node{}), time.Unix(1e9, 0)
+	for range interactiveSourceCount {
+		enqueueEntries(q, &Source[*Charge]{}, Charge{Bytes: entryBytes, Grant: 1}, 1)
+	}
+	enqueueEntries(q, &Source[*Charge]{}, Charge{Bytes: entryBytes, Grant: 2}, 1000)
+	batches := admitAll(q, now)
+	expectedBytes := interactiveSourceCount*entryBytes + slowStartGain*q.bulkBytes
+	for _, batch := range batches {
+		for _, charge := range batch.Items {
+			q.Release(charge)
+		}
+		q.RecordSample(now.Add(TargetDelay), batch.Ticket, true)
+	}
+	if q.window.slowStartBytes != expectedBytes {
+		t.Errorf("the slow start allows %d bytes after one round trip, expected %d", q.window.slowStartBytes, expectedBytes)
+	}
 }

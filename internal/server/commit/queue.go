@@ -19,7 +19,7 @@ const (
 	maxBatchBytes  = 2 << 20
 	maxBatchEvents = 2000
 	// minEventInterval spaces the events beyond an entry's first. They cost a replica far less than a
-	// view, so an upload would otherwise leave all views behind (journal/commit-path.md).
+	// view, so an upload would otherwise leave all views behind (journal/decisions/commit-path.md).
 	minEventInterval = 4 * time.Microsecond
 	// maxQueueDelay is how long an entry may wait for its turn before it is refused.
 	maxQueueDelay = time.Second
@@ -215,7 +215,7 @@ func (q *Queue) CompleteBatch(start *verifier.Chain, applied *replica.Applied, s
 		}
 	}
 	q.releaseSubmitted(saved, applied.Verified.GetRecords())
-	if q.heads.addBatch(start, applied.Verified.GetRecords(), saved); len(rejected) > 0 {
+	if q.heads.addBatch(start, applied.Verified, saved); len(rejected) > 0 {
 		q.Complete(rejected, nil)
 	}
 }

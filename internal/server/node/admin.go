@@ -131,6 +131,15 @@ func (s *adminService) Compact(ctx context.Context, request *connect.Request[api
 	return newResponse(&api.CompactResponse{CompactedPosition: position}, err)
 }
 
+// ApplyRetention implements apiconnect.AdminServiceHandler.
+func (s *adminService) ApplyRetention(ctx context.Context, request *connect.Request[api.ApplyRetentionRequest]) (*connect.Response[api.ApplyRetentionResponse], error) {
+	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard, entry.PermissionConfigure, entry.PermissionErase)
+	if err != nil {
+		return nil, err
+	}
+	return newResponse(&api.ApplyRetentionResponse{}, hosted.ApplyRetention(ctx))
+}
+
 // Recover implements apiconnect.AdminServiceHandler.
 func (s *adminService) Recover(ctx context.Context, request *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {
 	hosted, err := s.authorizeRecovery(ctx, request.Msg.Shard)

@@ -144,6 +144,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		status := hosted.GetStatus()
 		collectShard(out, hosted, status, n.config.Name)
 		collectArchive(out, hosted)
+		collectGrantExpiry(out, hosted, status.Shard)
 		collectAdmission(out, hosted.GetQueue().BuildReport(), status.Shard)
 		byteCount := storage.MeasureShardBytes(filepath.Join(n.config.DataDirectory, storageDirectory), entry.ShardName(status.Shard))
 		out.emitGauge("shard_bytes", "Size of the replica's local segments and checkpoint states.", float64(byteCount), "shard", status.Shard)
@@ -174,6 +175,16 @@ func collectShard(out sampler, hosted *hostedShard, status *api.ShardStatus, nod
 		out.emitCounter("appends_total", "Results of append attempts.", float64(count), "shard", name, "outcome", outcome)
 	}
 	out.emitCounter("appends_overloaded_total", "Append attempts refused as overloaded.", float64(counts.OverloadedCount.Load()), "shard", name)
+}
+
+func collectGrantExpiry(out sampler, hosted *hostedShard, name string) {
+	issuer, leaf := hosted.FindNextExpiringGrants()
+	for role, grant := range map[string]entry.GrantState{"issuer": issuer, "leaf": leaf} {
+		if grant.ExpiresAt != 0 {
+			out.emitGauge("grant_expiry_timestamp_seconds", "Expiry of the live grant of this role that ends first and has no renewal.", float64(time.UnixMicro(grant.ExpiresAt).Unix()),
+				"shard", name, "role", role, "grant", strconv.FormatUint(grant.Position, 10))
+		}
+	}
 }
 
 func collectAdmission(out sampler, report admission.Report, name string) {

@@ -346,6 +346,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		}
 	})
 	n.startTask(n.runLiveness)
+	n.startTask(n.measureWakeups)
 	n.addCleanup(n.stopShards)
 	follower := n.newRegistryFollower()
 	if err := follower.applyVersion(); err != nil {
@@ -402,7 +403,7 @@ func (n *Node) completeEnvironment() {
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())
 	}
 	env.AuthenticateNode, env.CompactCopies, env.FetchInheritance = n.authenticateNode, n.compactCopies, n.fetchInheritance
-	env.BuildBackfill = n.buildBackfill
+	env.GetLogClient, env.BuildBackfill, env.FindMissedCopies = n.getLogClient, n.buildBackfill, n.findMissedCopies
 	env.MaxLeaderStreams = cmp.Or(n.config.MaxLeaderStreams, defaultMaxLeaderStreams)
 	env.ObserveStages = n.metrics.observeStages
 	n.checkDisk()

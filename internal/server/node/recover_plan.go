@@ -60,5 +60,5 @@ func (s *adminService) PlanRecovery(ctx context.Context, message *connect.Reques
 }
 
 func encodeRecoveryPlan(plan *recovery.Plan) *api.RecoveryPlan {
-	return &api.RecoveryPlan{Position: plan.Position, ChainHash: plan.ChainHash[:], Steps: plan.ListSteps()}
+	return &api.RecoveryPlan{Position: plan.Position, CommittedPosition: plan.CommittedPosition, ChainHash: plan.ChainHash[:], Steps: plan.ListSteps()}
 }

@@ -17,16 +17,16 @@ type readHandler struct{ *Service }
 
 // beginRead is waitForAuthorizedHead for a call with a large response.
 func (h readHandler) beginRead(ctx context.Context, name string, minPosition uint64) (*ServedShard, *signedHead, error) {
-	shard, head, err := h.waitForAuthorizedHead(ctx, name, minPosition)
+	shard, head, err := h.waitForPermittedHead(ctx, name, minPosition, entry.PermissionRead)
 	if err == nil {
 		err = transport.ReserveResponse(ctx)
 	}
 	return shard, head, err
 }
 
-// waitForAuthorizedHead waits for a head that covers minPosition, for a caller with the read permission.
-func (h readHandler) waitForAuthorizedHead(ctx context.Context, name string, minPosition uint64) (*ServedShard, *signedHead, error) {
-	shard, err := h.AuthorizeCaller(ctx, name, entry.PermissionRead)
+// waitForPermittedHead waits for a head that covers minPosition, for a caller with permission.
+func (h readHandler) waitForPermittedHead(ctx context.Context, name string, minPosition uint64, permission entry.Permissions) (*ServedShard, *signedHead, error) {
+	shard, err := h.AuthorizeCaller(ctx, name, permission)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -35,7 +35,7 @@ func (h readHandler) waitForAuthorizedHead(ctx context.Context, name string, min
 		return nil, nil, err
 	}
 	// The head may cover a revocation that arrived during the wait.
-	return shard, head, shard.checkPermission(transport.GetPeer(ctx), entry.PermissionRead)
+	return shard, head, shard.checkPermission(transport.GetPeer(ctx), permission)
 }
 
 func (h readHandler) GetHead(ctx context.Context, request *connect.Request[api.GetHeadRequest]) (*connect.Response[api.GetHeadResponse], error) {
@@ -100,7 +100,8 @@ func (h readHandler) Read(ctx context.Context, request *connect.Request[api.Read
 }
 
 func (h readHandler) CheckReadPermission(ctx context.Context, request *connect.Request[api.CheckReadPermissionRequest]) (*connect.Response[api.CheckReadPermissionResponse], error) {
-	shard, _, err := h.waitForAuthorizedHead(ctx, request.Msg.Shard, request.Msg.MinPosition)
+	// A caller with read-own checks the key of a view.
+	shard, _, err := h.waitForPermittedHead(ctx, request.Msg.Shard, request.Msg.MinPosition, entry.PermissionReadOwn)
 	if err != nil {
 		return nil, err
 	}

@@ -31,11 +31,14 @@ func (h readHandler) GetRecords(ctx context.Context, request *connect.Request[ap
 	if treeSize != 0 && treeSize < slices.Max(positions) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "tree_size %d does not cover position %d", treeSize, slices.Max(positions))
 	}
-	shard, head, err := h.beginRead(ctx, request.Msg.Shard, max(request.Msg.MinPosition, slices.Max(positions), treeSize))
+	shard, head, err := h.beginOwnRead(ctx, request.Msg.Shard, max(request.Msg.MinPosition, slices.Max(positions), treeSize))
 	if err != nil {
 		return nil, err
 	}
 	records, err := shard.readRecords(ctx, cmp.Or(treeSize, head.size), positions, true)
+	if err == nil {
+		err = shard.checkRecordsReadable(ctx, records)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -116,7 +116,7 @@ func (s *ServedShard) checkPermission(peer transport.Peer, permission entry.Perm
 	if err := s.replica.CheckServing(); err != nil {
 		return err
 	}
-	if s.name.IsRegistry() && permission == entry.PermissionRead {
+	if s.name.IsRegistry() && permission.IsReadOnly() {
 		return nil
 	}
 	return s.replica.Authorize(peer, permission)

@@ -21,6 +21,10 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	}
 	extensionErr := d.selectExtension(plan)
 	plan.DiscardedPosition = d.findDiscardedPosition(plan)
+	// Every source but the Raft log has only committed records.
+	if plan.CommittedPosition = plan.Position; plan.KeepsLog() {
+		plan.CommittedPosition = d.CommittedPosition
+	}
 	recencyErr := d.checkRecency(plan)
 	lossErr := cmp.Or(d.checkSalvagedLoss(plan), recencyErr, extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan))
 	if recencyErr != nil {

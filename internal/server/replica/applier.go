@@ -214,14 +214,15 @@ func (a *Applier) applyProposal(proposal *Proposal, conditions *batchConditions,
 	builder := batch.NewBuilder(v, len(proposal.prepared))
 	defer func() { applied.Verified = builder.GetBatch() }()
 	applied.Results = make([]Result, 0, len(proposal.tags))
+	builder.Predict(proposal.prepared, timestamp)
 	a.appendEpochRecord(proposal.epoch, timestamp, builder)
 	for i, prepared := range proposal.prepared {
 		result := Result{Prepared: prepared, Timestamp: timestamp, Err: v.Check(prepared, timestamp)}
 		switch {
 		case prepared.Entry.Kind == entry.KindInherit:
 			prepared, result.Err = v.ResolveInherit(prepared, timestamp)
-		case prepared.Entry.Kind == entry.KindBackfill:
-			result.Err = v.CheckBackfill(prepared, timestamp)
+		case prepared.Entry.Kind == entry.KindBackfill || verifier.IsRetentionStep(&prepared.Entry):
+			result.Err = v.CheckDerived(prepared, timestamp)
 		case result.Err == nil:
 			result.Err = checkFence(v, proposal.prepared[:i])
 		}

@@ -68,9 +68,8 @@ func (d *decoder) readHash() (hash entry.Hash) {
 	return hash
 }
 
-func (d *decoder) readFlags(flags ...*bool) { unpackFlags(d.ReadUvarint(), flags...) }
-
-func unpackFlags(bits uint64, flags ...*bool) {
+func (d *decoder) readFlags(flags ...*bool) {
+	bits := d.ReadUvarint()
 	for i, flag := range flags {
 		*flag = bits&(1<<i) != 0
 	}

@@ -38,30 +38,17 @@ func (a *Applier) replayDeferred(replay *deferredReplay, find LastEventFinder) e
 	if err != nil {
 		return err
 	}
-	chain, lastEvents := a.verifier.GetChain(), map[entry.KeyHash]uint64{}
-	findWithReplayed := func(keyHashes []entry.KeyHash, from, _ uint64) (positions []uint64, err error) {
-		if positions = make([]uint64, len(keyHashes)); from <= a.point.Position {
-			positions, err = find(keyHashes, from, a.point.Position)
-		}
-		for i := range positions {
-			if position := lastEvents[keyHashes[i]]; position >= from {
-				positions[i] = position
-			}
-		}
-		return positions, err
-	}
+	chain, replayer := a.verifier.GetChain(), newReplayer(copied, find)
 	frontier := chain.GetFrontier()
 	for _, batch := range replay.batches {
-		if err := copied.ResolveConditions(&batch, findWithReplayed); err != nil {
+		records, err := replayer.applyBatch(batch)
+		if err != nil {
 			return err
 		}
-		for _, record := range copied.Apply(batch).Verified.GetRecords() {
+		for _, record := range records {
 			if frontier.Append(record.ChainHash); record.Position == replay.target.position {
 				replay.root = frontier.ComputeRoot()
 				return nil
-			}
-			for _, event := range record.Entry.Events {
-				lastEvents[event.KeyHash] = record.Position
 			}
 		}
 	}

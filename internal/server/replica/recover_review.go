@@ -80,25 +80,31 @@ type RecoveryReview struct {
 // ComputeRoot returns the root of the log's first size records. size must not exceed EndPosition.
 func (r *RecoveryReview) ComputeRoot(size uint64) (entry.Hash, error) { return r.log.computeRoot(size) }
 
+// FindCommittedPosition returns the last position of the log that is known to be committed.
+func (r *RecoveryReview) FindCommittedPosition() uint64 {
+	return r.plan.findCommittedPosition(r.log, r.request.Heads)
+}
+
 // ReviewRecovery applies the rest of plan's log, committed or not, and compares the result with
 // request.Heads and with the other nodes' records. So a must be a disposable copy of the replica's
 // Applier, and history must reach its position.
 func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, history History) (*RecoveryReview, error) {
 	chain := a.verifier.GetChain()
-	log := &replayedLog{shardID: a.verifier.GetShardID(), history: history, frontier: chain.GetFrontier(), lastEvents: map[entry.KeyHash]uint64{}}
+	log := &replayedLog{history: history, frontier: chain.GetFrontier()}
+	replayer := newReplayer(a, func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+		return FindConfirmedEvents(history, a.verifier.GetShardID(), keyHashes, from, to)
+	})
 	for _, e := range plan.entries {
 		if e.GetIndex() <= a.point.id.index || !isProposal(e) {
 			continue
 		}
 		batch := Batch{id: entryID{e.GetTerm(), e.GetIndex()}, proposal: newReceivedProposal(a.verifier.GetShardID(), e.GetData())}
-		if err := a.ResolveConditions(&batch, log.findLastEvents); err != nil {
+		records, err := replayer.applyBatch(batch)
+		if err != nil {
 			return nil, fmt.Errorf("evaluate the conditions after position %d: %w", a.point.Position, err)
 		}
-		for _, record := range a.Apply(batch).Verified.GetRecords() {
+		for _, record := range records {
 			log.chainHashes = append(log.chainHashes, record.ChainHash)
-			for _, event := range record.Entry.Events {
-				log.lastEvents[event.KeyHash] = record.Position
-			}
 		}
 	}
 	return &RecoveryReview{EndPosition: a.point.Position, state: a.verifier, request: request, log: log, plan: plan, refusal: plan.checkLog(log, &request)}, nil
@@ -123,7 +129,13 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), name, conflict, end)
 		}
 	}
-	acceptance := fmt.Sprintf("accept the loss with --accept-loss-after %s=%d", request.Shard, end)
+	committed := p.findCommittedPosition(log, request.Heads)
+	uncertainty := ""
+	if committed < end {
+		uncertainty = fmt.Sprintf(" (positions %d to %d are not known to be committed, so their receipts may be lost too)", committed+1, end)
+	}
+	// The flag ends each message, so that its value can be copied.
+	acceptance := fmt.Sprintf("accept the loss%s with --accept-loss-after %s=%d", uncertainty, request.Shard, end)
 	remedy := "give the newest known head with --head, or " + acceptance
 	switch {
 	case request.AcceptsLossAfter(end):
@@ -132,15 +144,35 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 			"bring back a disk or restore a newer backup, or %s", name, end+1, *request.AcceptLossAfter, acceptance)
 	case len(p.damagedQuorum) > 0 && len(p.unlinkedNodes) > 0:
 		return entry.Errorf(entry.CodeUnsafeChange, "the write-ahead logs of nodes %s hold entries that may be receipts after position %d, but no node holds what precedes them; "+
-			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), end, acceptance)
+			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), committed, acceptance)
 	case request.AcceptsLossAfterHeads:
 	case p.isRestored:
 		return entry.Errorf(entry.CodeNotReady, "node %s was restored to position %d, and later receipts may be lost; %s", name, end, remedy)
 	case len(p.damagedQuorum) > 0:
 		return entry.Errorf(entry.CodeUnsafeChange, "nodes %s have lost data, and may have held the only copies of receipts after position %d; "+
-			"bring back their disks or restore a backup if you can, then %s", request.formatNodes(p.damagedQuorum...), end, remedy)
+			"bring back their disks or restore a backup if you can, then %s", request.formatNodes(p.damagedQuorum...), committed, remedy)
 	}
 	return nil
+}
+
+// findCommittedPosition returns the last position of log that a stored record, a head or a peer's record proves committed.
+// At any later position, another leader may have overwritten the entry on the lost replicas and issued a receipt.
+func (p *RecoveryPlan) findCommittedPosition(log resumedChain, heads []proof.Head) uint64 {
+	committed := log.getStoredPosition()
+	advanceIfEqual := func(size uint64, expectedRoot entry.Hash) {
+		if size > committed && size <= log.getEndPosition() {
+			if root, err := log.computeRoot(size); err == nil && root == expectedRoot {
+				committed = size
+			}
+		}
+	}
+	for _, head := range heads {
+		advanceIfEqual(head.Size, head.Root)
+	}
+	for _, peer := range p.peers {
+		advanceIfEqual(peer.position, peer.root)
+	}
+	return committed
 }
 
 // describeConflict names the data of peer that log may lack, or returns "".
@@ -165,17 +197,17 @@ func (p *RecoveryPlan) describeConflict(log resumedChain, peer peerRecords) stri
 
 // replayedLog is a replica's applied records, followed by those that the rest of its Raft log produces.
 type replayedLog struct {
-	shardID entry.Hash
 	history History
-	// frontier is that of the applied records. chainHashes and lastEvents describe the later ones.
+	// frontier is that of the applied records. chainHashes are those of the later ones.
 	frontier    proof.Frontier
 	chainHashes []entry.Hash
-	lastEvents  map[entry.KeyHash]uint64
 }
 
 func (l *replayedLog) getEndPosition() uint64 {
 	return l.frontier.GetSize() + uint64(len(l.chainHashes))
 }
+
+func (l *replayedLog) getStoredPosition() uint64 { return l.frontier.GetSize() }
 
 func (l *replayedLog) computeRoot(size uint64) (entry.Hash, error) {
 	frontier := l.frontier
@@ -186,21 +218,6 @@ func (l *replayedLog) computeRoot(size uint64) (entry.Hash, error) {
 		frontier.Append(chainHash)
 	}
 	return frontier.ComputeRoot(), nil
-}
-
-// findLastEvents is a LastEventFinder for a range that ends with the log.
-func (l *replayedLog) findLastEvents(keyHashes []entry.KeyHash, from, _ uint64) (positions []uint64, err error) {
-	if appliedCount := l.frontier.GetSize(); from > appliedCount {
-		positions = make([]uint64, len(keyHashes))
-	} else if positions, err = FindConfirmedEvents(l.history, l.shardID, keyHashes, from, appliedCount); err != nil {
-		return nil, err
-	}
-	for i, keyHash := range keyHashes {
-		if position := l.lastEvents[keyHash]; position >= from {
-			positions[i] = position
-		}
-	}
-	return positions, nil
 }
 
 func isProposal(e *raftpb.Entry) bool {

@@ -44,7 +44,7 @@ type Config struct {
 	HasLostWrites bool
 	// TrustDisk treats records of any epoch as current. A rebooted replica then votes without
 	// waiting for all its peers, but a restored disk image can lose receipts, so it is off by
-	// default. Turn it on only where disks are never restored. See journal/restart-rule.md.
+	// default. Turn it on only where disks are never restored. See journal/decisions/restart-rule.md.
 	TrustDisk bool
 	// Records are the shard's WAL records in order. The Replica retains them.
 	Records [][]byte
@@ -171,7 +171,7 @@ func (r *Replica) Tick() {
 	}
 	r.now = r.config.Clock()
 	r.refreshPeers()
-	r.setSlow(r.hasLateMajority())
+	r.setSlow(r.trailsMajority())
 	r.queryReports()
 	r.tickRecovery()
 	if r.isLeader() {

@@ -7,14 +7,15 @@ import (
 	"time"
 )
 
-// A replica is slow if its links to a majority of the voters are late or dead. A link is late if either
-// end receives the other's pings late, or its head signatures long after a majority's. Only a
-// minority is treated as slow, so an overload of the whole shard moves no writer
-// (journal/decisions/slow-replicas.md).
+// A replica becomes slow when a majority of the voters has late or dead links to it, and timely links to one of its
+// own members. A link is late if either end receives the other's pings late, or its head signatures long after a
+// majority's. An overload of the whole shard, or of the only majority that is alive, therefore moves no
+// writer and no leadership (journal/decisions/slow-replicas.md).
 const (
 	// A ping is late from minLateDelay on, and a signature only from twice the typical latency of an append too.
 	// Either counts once it has lasted minLateTickCount ticks, which a single stall does not, and
-	// until it has fallen to half of its limit.
+	// until it has fallen to half of its limit. A link is timely after as many ticks within a quarter of minLateDelay,
+	// and until it exceeds half.
 	minLateDelay     = 100 * time.Millisecond
 	minLateTickCount = 4
 	// The typical latency changes by at most one latencySlewRatio-th of the time that passes, so the
@@ -28,8 +29,6 @@ const (
 	// maxSlowHold, after each relapse within maxSlowHold. That bounds the rate of handovers and moves.
 	minSlowHold = 2 * time.Second
 	maxSlowHold = 32 * time.Second
-	// A ping has Peer.lateNode above its flags, where earlier releases ignore it.
-	lateNodeShift = 16
 )
 
 // linkDelay is what a Monitor has measured of one peer.
@@ -38,11 +37,16 @@ type linkDelay struct {
 	// fastest ping, and pingDelay how much longer the last one took.
 	lastPingTime, maxClockOffset int64
 	pingDelay                    time.Duration
-	// lags has the shards, by origin, in which the peer's signatures trail by at least minLateDelay/2.
+	// lags has the shards, by origin, in which the peer's signatures trail by at least minLateDelay/2 more than the round trip.
 	lags map[string]signatureLag
 	// exceedsLimit is this node's verdict on the peer's delay, and findsUsLate the peer's on this node's.
-	exceedsLimit, findsUsLate bool
-	lateTickCount             int
+	exceedsLimit, findsUsLate      bool
+	lateTickCount, timelyTickCount int
+	// acceptsReport is false for a peer of an earlier release. report is the peer's last one, or zero.
+	acceptsReport bool
+	report        linkReport
+	// transitTime is that of this node's next linkReport.
+	transitTime int64
 }
 
 type signatureLag struct{ duration, reportedAt time.Duration }
@@ -55,18 +59,32 @@ func (l *linkDelay) recordPing(wallTime, clockOffset int64) {
 	l.lastPingTime, l.pingDelay = wallTime, time.Duration(l.maxClockOffset-clockOffset)*time.Microsecond
 }
 
-func (l *linkDelay) advanceTime(now, elapsed, lagLimit time.Duration) {
+// getRoundTrip returns that of the last pings, or 0 without a report.
+func (l *linkDelay) getRoundTrip() time.Duration {
+	if !l.report.isPresent {
+		return 0
+	}
+	return max(time.Duration(l.report.transitTime+l.transitTime)*time.Microsecond, 0)
+}
+
+func (l *linkDelay) advanceTime(now, elapsed, lagLimit time.Duration, own *starvationState) {
 	l.maxClockOffset -= (elapsed / clockDriftRatio).Microseconds()
 	maps.DeleteFunc(l.lags, func(_ string, lag signatureLag) bool { return now-lag.reportedAt > lagRetention })
 	pingLimit := minLateDelay
 	if l.exceedsLimit {
 		pingLimit, lagLimit = pingLimit/2, lagLimit/2
 	}
-	l.exceedsLimit = l.pingDelay > pingLimit
+	l.exceedsLimit = l.pingDelay > pingLimit || own.isStarvedBeside(l.report)
 	for _, lag := range l.lags {
 		l.exceedsLimit = l.exceedsLimit || lag.duration > lagLimit
 	}
 	l.lateTickCount++
+	// A late link may be just above half of the limit, and a timely one must be clearly faster.
+	if own.stallPercent >= minStallPercent {
+		l.timelyTickCount = 0
+	} else if l.pingDelay <= minLateDelay/4 {
+		l.timelyTickCount++
+	}
 }
 
 // slownessState is what a Monitor knows of its own node's speed.
@@ -100,20 +118,12 @@ func (m *Monitor) RecordLatency(latency time.Duration) {
 
 func (m *Monitor) reportLag(node NodeID, origin string, lag signatureLag) {
 	m.updatePeer(node, func(peer *peerRecord) {
+		// A commit travels to the peer, and its signature back. The pings show whether that part is late.
+		lag.duration -= peer.link.getRoundTrip()
 		if delete(peer.link.lags, origin); lag.duration >= minLateDelay/2 {
 			peer.link.lags[origin] = lag
 		}
 	})
-}
-
-// findLateNode returns the highest number of a node with a late link, other than excluded, or 0. The caller holds the mutex.
-func (m *Monitor) findLateNode(excluded NodeID) (found NodeID) {
-	for node, peer := range m.peers {
-		if peer.isLate && node != excluded {
-			found = max(found, node)
-		}
-	}
-	return found
 }
 
 // addSlowReplicas changes the number of this node's slow replicas, and restarts the time in which it declines leadership.
@@ -142,15 +152,21 @@ func (s *localState) setSlow(isSlow bool) {
 	s.isSlow = isSlow
 }
 
-// hasLateMajority reports whether this voter has a late link to a voter, and late or dead ones to a majority.
-func (s *localState) hasLateMajority() bool {
-	isLate := func(id uint64) bool { return s.getPeer(getNode(id)).isLate }
-	return s.isVoter() && slices.ContainsFunc(s.membership.voters, isLate) &&
-		s.membership.hasQuorumOf(func(id uint64) bool { return isLate(id) || !s.getPeer(getNode(id)).IsAlive })
+// trailsMajority reports whether this replica is slow. Once it is, it remains so while its own links are late.
+func (s *localState) trailsMajority() bool {
+	return s.isVoter() && slices.ContainsFunc(s.membership.voters, func(witness uint64) bool {
+		if !s.getPeer(getNode(witness)).isLate {
+			return false
+		}
+		timelyNodes := s.config.Monitor.getLinkReport(getNode(witness)).timelyNodes
+		return s.membership.hasQuorumOf(func(id uint64) bool {
+			peer := s.getPeer(getNode(id))
+			return (peer.isLate || !peer.IsAlive) && (s.isSlow || id == witness || slices.Contains(timelyNodes, getNode(id)))
+		})
+	})
 }
 
-// shedsWriters reports whether this replica is slow and a majority is not. With a link that delays both
-// of its ends, or an overload that delays everyone, no writer gains from a move.
+// shedsWriters reports whether this replica is slow and a majority is not, even in the nodes' other shards.
 func (s *localState) shedsWriters() bool {
 	return s.isSlow && s.membership.hasQuorumOf(func(id uint64) bool { return getNode(id) != s.config.Node && !s.getPeer(getNode(id)).IsSlow })
 }
@@ -163,7 +179,8 @@ func (s *localState) isTooSlowToLead(id uint64) bool {
 	return (suspect.IsSlow || suspect.isLate) && s.membership.hasQuorumOf(func(voter uint64) bool {
 		peer := s.getPeer(getNode(voter))
 		// The node's own verdict may still be on its slow link.
-		isConvinced := suspect.IsSlow || peer.lateNode == node || getNode(voter) == s.config.Node
+		isConvinced := suspect.IsSlow || getNode(voter) == s.config.Node ||
+			peer.isTimely && slices.Contains(s.config.Monitor.getLinkReport(getNode(voter)).lateNodes, node)
 		return peer.IsAlive && !peer.IsSlow && isConvinced
 	}) && slices.ContainsFunc(s.membership.voters, func(voter uint64) bool {
 		peer := s.getPeer(getNode(voter))

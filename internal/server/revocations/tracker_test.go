@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -143,10 +142,7 @@ func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
 	if !NeedsBackfill(log.CopyVerifier()) {
 		t.Fatal("the rotated grant is live, and nothing is reported")
 	}
-	history := keyhistory.History{}
-	for position := uint64(entry.GenesisPosition); position <= log.GetPosition(); position++ {
-		history.AddRecord(position, 0, testutil.Must(entry.Decode(log.GetRecord(position).Data)))
-	}
+	history := readHistory(log)
 	for _, data := range slices.Concat(testutil.Must(history.BuildFormerKeys(log.CopyVerifier())), history.BuildIssuerKeys(log.CopyVerifier(), nil)) {
 		log.AppendData(data)
 	}

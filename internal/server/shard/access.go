@@ -35,14 +35,14 @@ func (s *Runner) CheckServing() error {
 // permitted network. The country's nodes may read.
 func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) error {
 	if caller.PublicKey == (entry.PublicKey{}) {
-		return entry.Errorf(entry.CodeUnauthenticated, "the %s permission of shard %s needs a TLS client certificate with an Ed25519 key", permission, s.name)
+		return entry.Errorf(entry.CodeUnauthenticated, "the %s permission of shard %s needs a TLS client certificate with an Ed25519 key", permission.DescribeRequired(), s.name)
 	}
 	// A pending port's state would pass for one without grants. Its creator may still configure it.
 	if err := s.checkOpen(); err != nil && permission != entry.PermissionConfigure && s.env.AuthenticateNode(caller) != nil {
 		return err
 	}
 	if !s.HasPermission(caller.PublicKey, permission) {
-		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
+		if permission.IsReadOnly() && s.env.AuthenticateNode(caller) == nil {
 			return s.CheckNetwork(caller)
 		}
 		isPermittedAt := func(timestamp int64) bool { return s.hasPermissionAt(caller.PublicKey, permission, timestamp) }
@@ -53,9 +53,9 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 			return err
 		}
 		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in shard %s; issue one with `chainlog grant`",
-			caller.PublicKey, permission, s.name)
+			caller.PublicKey, permission.DescribeRequired(), s.name)
 	}
-	if permission != entry.PermissionRead {
+	if !permission.IsReadOnly() {
 		return nil
 	}
 	// An abandoned registry lacks the current allowlist.

@@ -62,7 +62,7 @@ func (s *Runner) runBackfill(ctx context.Context) {
 func (s *Runner) appendBackfill(ctx context.Context) error {
 	encodings, err := s.env.BuildBackfill(ctx, s.name)
 	for index := 0; index < len(encodings) && err == nil; index++ {
-		err = s.proposeDerived(ctx, encodings[index:index+1])
+		_, err = s.proposeDerived(ctx, encodings[index:index+1])
 	}
 	return err
 }

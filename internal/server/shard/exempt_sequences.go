@@ -12,7 +12,8 @@ const maxExemptSessions = 1024
 
 // isExemptFromReserve reports whether entries of kind are saved while the disk is below reserve_bytes.
 func isExemptFromReserve(kind entry.Kind) bool {
-	return kind == entry.KindRevoke || kind == entry.KindRevokeKey || kind == entry.KindRotate || kind == entry.KindTombstone
+	return kind == entry.KindRevoke || kind == entry.KindRevokeKey || kind == entry.KindRotate || kind == entry.KindTombstone ||
+		kind == entry.KindLegalHold || kind == entry.KindRetention
 }
 
 type sessionKey struct {

@@ -62,31 +62,31 @@ func (s *Runner) importGrants(ctx context.Context, built *builtImport) error {
 	}
 	entries := built.entries
 	// The first entry restarts a partial import of another state, and is refused after one of the same.
-	if err := s.proposeDerived(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
+	if _, err := s.proposeDerived(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
 		return err
 	}
 	(*commitTarget)(s).UseVerifier(func(state *verifier.Verifier) {
 		entries = entries[min(state.GetInheritance().NextIndex, len(entries)):]
 	})
 	for encodings := range slices.Chunk(entries, maxImportBatchEntries) {
-		if err := s.proposeDerived(ctx, encodings); err != nil && s.isPending.Load() {
+		if _, err := s.proposeDerived(ctx, encodings); err != nil && s.isPending.Load() {
 			return err
 		}
 	}
 	return nil
 }
 
-// proposeDerived returns the verdict on the last of encodings, which is valid only after all the others.
-func (s *Runner) proposeDerived(ctx context.Context, encodings [][]byte) error {
+// proposeDerived returns the position or the refusal of the last of encodings, which is valid only after all the others.
+func (s *Runner) proposeDerived(ctx context.Context, encodings [][]byte) (uint64, error) {
 	prepared, submissions := verifier.Prepare(s.id, encodings), make([]replica.Submission, len(encodings))
 	for i := range prepared {
 		submissions[i].Prepared = &prepared[i]
 	}
-	_, err := s.callReplica(ctx, func(tag any) {
+	result, err := s.callReplica(ctx, func(tag any) {
 		submissions[len(submissions)-1].Tag = tag
 		s.replica.Submit(submissions...)
 	})
-	return err
+	return result.Position, err
 }
 
 // checkOpen fails with entry.CodePortPending until this replica has applied the end of the import.

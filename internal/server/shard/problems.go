@@ -18,6 +18,7 @@ const (
 	problemBackfillFailed    = "backfill_failed"
 	problemNoUsableSnapshot  = "no_usable_snapshot"
 	problemImportFailed      = "import_failed"
+	problemRetentionFailed   = "retention_failed"
 	problemCorruptData       = "corrupt_data"
 	problemRevocationMissing = "revocation_missing"
 )
@@ -30,6 +31,7 @@ var remedies = map[string]string{
 	problemBackfillFailed:    "keep the replica that this one replaces running; the replica retries by itself",
 	problemNoUsableSnapshot:  "run two attesters of the view, check their logs, and run `chainlog checkpoint`; to retire a view, revoke its attesters",
 	problemImportFailed:      "restore the majority of the country's shard; the port retries by itself. If that shard refused the split, run `chainlog shard create` again",
+	problemRetentionFailed:   "let the leader read the old records, from the object store if it has evicted them; it retries by itself",
 	problemCorruptData:       "start the shard's other replicas so that this one can repair itself, and check this node's disk",
 	problemRevocationMissing: "restore the shard's majority, and it appends them by itself; if their signer was replaced, run `chainlog revoke` again with a current issuer's key",
 }

@@ -25,7 +25,7 @@ func (t *restrictionTracker) addRecords(records []verifier.Record) {
 			t.after = record.Position - 1
 		}
 		switch t.through = record.Position; record.Entry.Kind {
-		case entry.KindEvents, entry.KindGrant, entry.KindReinstate, entry.KindTrackKeys, entry.KindAttest, entry.KindCheckpoint:
+		case entry.KindEvents, entry.KindGrant, entry.KindReinstate, entry.KindTrackKeys, entry.KindAttest, entry.KindCheckpoint, entry.KindCutoff:
 		default:
 			t.after = record.Position
 		}

@@ -24,6 +24,7 @@ func (s *Runner) handleAuthorityChange() {
 	s.permissions.Store(&sync.Map{})
 	s.revocations.Invalidate()
 	s.updateBackfillStatus()
+	s.getRetentionState() // A recorded retention clock runs from its first observation.
 	s.authorityChanges.Notify()
 }
 
@@ -76,6 +77,7 @@ func (s *Runner) runRevocationExchange(ctx context.Context) {
 		state, timestamp := s.applier.GetVerifier(), s.getExpiryTime()
 		recorded, missing := s.revocations.TakeRecorded(state), s.revocations.ListMissing(state, timestamp, nil)
 		problem := s.revocations.CheckConvergence(timestamp)
+		s.updateCopyProblem()
 		s.verifierMutex.Unlock()
 		s.env.Revocations.AddEntries(recorded...)
 		if len(missing) > 0 {

@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
@@ -34,6 +35,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/server/raftlog"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/retention"
 	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/server/schedule"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
@@ -91,8 +93,12 @@ type Environment struct {
 	// FetchInheritance submits a port's planned split if necessary, and returns what the port inherits.
 	// If the predecessor's state equals knownState, the result has only its State.
 	FetchInheritance func(ctx context.Context, port registry.ShardDefinition, knownState []byte) (verifier.InheritanceSource, error)
+	// GetLogClient returns a client that reads the country's shards with the node's key.
+	GetLogClient func() (*client.Client, error)
 	// BuildBackfill returns the next backfill entries of a shard.
 	BuildBackfill func(context.Context, entry.ShardName) ([][]byte, error)
+	// FindMissedCopies maps the position of each live flattened copy of a shard that the revocations missed to the revoked key.
+	FindMissedCopies func(context.Context, entry.ShardName, []*verifier.Prepared) (map[uint64]entry.PublicKey, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
 	ObserveStages func(*commit.StageTimes)
 	// CompactCopies removes a shard's erased content from the node's caches and snapshots.
@@ -165,6 +171,10 @@ type Runner struct {
 	// revocations is guarded by verifierMutex. authorityChanges wakes runRevocationExchange.
 	revocations      *revocations.Tracker
 	authorityChanges wait.Signal
+	// copies is guarded by verifierMutex, and copyProblem is its last error. copyComparisons wakes runCopyComparisons.
+	copies          *revocations.CopyTracker
+	copyProblem     atomic.Pointer[string]
+	copyComparisons wait.Signal
 	// assignments is the index of writerstate.History.
 	assignments writerstate.Index
 	// exemptSequences decides which fillers may use the disk's reserve.
@@ -179,6 +189,11 @@ type Runner struct {
 	// staleness is nil for a registry.
 	staleness    *staleness.Tracker
 	restrictions restrictionTracker
+
+	// retentionSlot is held during a retention sweep. verifierMutex guards the next two fields.
+	retentionSlot     *semaphore.Weighted
+	retentionClock    retention.Clock
+	retentionProgress retention.Progress
 
 	// checkpointSlot is held while a reader's checkpoint is appended. It guards the next two fields.
 	checkpointSlot    *semaphore.Weighted
@@ -201,10 +216,11 @@ func ComputeGroup(shardID entry.Hash) uint64 { return binary.BigEndian.Uint64(sh
 func Open(env *Environment, definition registry.ShardDefinition, placement replica.Placement, isNew bool) (*Runner, error) {
 	s := &Runner{
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
-		logger:         env.Logger.With("shard", definition.Name),
-		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: newReaderBudget(),
+		logger:        env.Logger.With("shard", definition.Name),
+		retentionSlot: semaphore.NewWeighted(1), checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: newReaderBudget(),
 		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
 		authorityChanges: wait.NewSignal(), revocations: revocations.NewTracker(env.Revocations),
+		copyComparisons: wait.NewSignal(), copies: revocations.NewCopyTracker(env.Revocations),
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -257,7 +273,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill, s.runRetention, s.runCopyComparisons} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

@@ -29,8 +29,7 @@ func (s *Runner) runSpellingScan(ctx context.Context) {
 }
 
 func (s *Runner) mayHaveUnlistedSpellings() bool {
-	state := s.env.GetRegistry()
-	return !s.name.IsRegistry() && (state.GetFeatureLevel() < entry.FeatureLevelRecordedFacts || state.IsUpgraded())
+	return !s.name.IsRegistry() && s.env.GetRegistry().HasHadInitialLevel()
 }
 
 func (s *Runner) countUnscanned(from uint64) uint64 {

@@ -214,6 +214,7 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 		})
 	}
 	problems = s.appendLogTimeProblem(s.appendStalenessProblem(s.appendHeadProblem(problems, current)))
+	problems = s.appendRetentionProblem(problems)
 	if s.compactions.IsOverdue() {
 		problems = append(problems, &api.Problem{
 			Code:    "erasure_overdue",
@@ -221,5 +222,5 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 			Remedy:  "start or reconnect a majority of the shard's replicas",
 		})
 	}
-	return s.problems.appendTo(s.appendBackfillProblem(problems))
+	return s.problems.appendTo(s.appendCopyProblem(s.appendBackfillProblem(problems)))
 }

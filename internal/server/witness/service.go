@@ -87,8 +87,8 @@ func (s *Service) serveAddCheckpoint(writer http.ResponseWriter, httpRequest *ht
 	} else if refusal, found := errors.AsType[statusError](err); found {
 		http.Error(writer, refusal.Error(), refusal.status)
 	} else {
-		s.options.Logger.Error("the witness cannot use its state", "error", err)
-		http.Error(writer, "the witness cannot use its state; see its log", http.StatusInternalServerError)
+		s.options.Logger.Error("the witness cannot use its state or its key", "error", err)
+		http.Error(writer, "the witness cannot use its state or its key; see its log", http.StatusInternalServerError)
 	}
 }
 
@@ -108,7 +108,7 @@ func (s *Service) addCheckpoint(ctx context.Context, body io.Reader) (proof.Sign
 	if err != nil {
 		return proof.Signature{}, err
 	}
-	return proof.CosignHead(submitted.head, s.options.Name, s.options.Signer, uint64(time.Now().Unix())), nil
+	return proof.TryCosignHead(submitted.head, s.options.Name, s.options.Signer, uint64(time.Now().Unix()))
 }
 
 // authenticateHead verifies head against its country's registry, and returns its shard's state.

@@ -2,11 +2,8 @@
 package blockpool
 
 import (
-	"fmt"
 	"os"
 	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -31,11 +28,7 @@ func AllocateBlock() []byte {
 	pool.Lock()
 	defer pool.Unlock()
 	if len(pool.freeBlocks) == 0 {
-		arena, err := unix.Mmap(-1, 0, arenaSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
-		if err != nil {
-			panic(fmt.Sprintf("blockpool: map %d bytes: %v", arenaSize, err))
-		}
-		disableHugePages(arena)
+		arena := mapArena()
 		for end := arenaSize; end > 0; end -= BlockSize {
 			pool.freeBlocks = append(pool.freeBlocks, arena[end-BlockSize:end:end])
 		}
@@ -59,8 +52,7 @@ func FreeBlocks(blocks [][]byte) {
 // ReleaseBlockTail returns the memory pages of block after its first usedSize bytes to the kernel.
 func ReleaseBlockTail(block []byte, usedSize int) {
 	if tail := block[roundUp(usedSize, os.Getpagesize()):]; len(tail) > 0 {
-		// The call fails only for locked memory, which then stays resident.
-		_ = unix.Madvise(tail, unix.MADV_DONTNEED)
+		releasePages(tail)
 	}
 }
 

@@ -76,10 +76,16 @@ func (s *Store) NeedsMoreBuckets(sizeBytes int) bool {
 // Reset is Delete that prepares for rows of about sizeBytes.
 func (s *Store) Reset(sizeBytes int) error {
 	err := s.Delete()
+	s.StartReplacement(sizeBytes)
+	return err
+}
+
+// StartReplacement is Reset that keeps the files, and so the last commit, until the next Commit.
+func (s *Store) StartReplacement(sizeBytes int) {
+	s.manifest = manifest{BucketCount: 1}
 	for s.NeedsMoreBuckets(sizeBytes) {
 		s.BucketCount *= bucketCountFactor
 	}
-	return err
 }
 
 // newAuthenticator returns GMAC, which is AES-GCM without plaintext, under the key of one file.

@@ -206,6 +206,7 @@ func (s *appendService) GetWriterState(_ context.Context, request *connect.Reque
 	if s.getBehavior().LacksGrantHistory && !request.Msg.GetIgnoreAcceptance() {
 		return nil, entry.Errorf(entry.CodeUnavailable, "this replica of shard %s cannot read the history of the grants", log.Name)
 	}
+	defer time.Sleep(s.getBehavior().WriterStateDelay)
 	s.cluster.appendMutex.Lock()
 	defer s.cluster.appendMutex.Unlock()
 	state := s.cluster.updateIndex(log)

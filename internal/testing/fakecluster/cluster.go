@@ -66,6 +66,8 @@ type Behavior struct {
 	IsBackfilling bool
 	// LacksGrantHistory fails each GetWriterState without IgnoreAcceptance.
 	LacksGrantHistory bool
+	// WriterStateDelay holds each response of GetWriterState back after it is built.
+	WriterStateDelay time.Duration
 	// HeadSigners replace the majority that signs the heads of every shard but the registry.
 	HeadSigners []*entry.Signer
 	// PageSize is the number of records in a page. The default is 64.

@@ -173,6 +173,9 @@ func (s *readService) Read(ctx context.Context, request *connect.Request[api.Rea
 	if err != nil {
 		return nil, err
 	}
+	if from, to := request.Msg.GetFromPosition(), request.Msg.GetToPosition(); to >= from && to != 0 {
+		served.behavior.PageSize = min(cmp.Or(served.behavior.PageSize, defaultPageSize), to-from+1)
+	}
 	return connect.NewResponse(&api.ReadResponse{Page: served.buildPage(request.Msg.GetFromPosition())}), nil
 }
 

@@ -108,7 +108,7 @@ func (b *historyBuilder) addKeys(ctx context.Context, keys [][]byte, omitContent
 		if histories[i].KeyHash = entry.HashKey(b.shardID, keys[i]); !omitContent {
 			histories[i].Key = keys[i]
 		}
-		histories[i].Lists, err = b.findLists(ctx, keys[i])
+		histories[i].Lists, err = b.findLists(ctx, client.Query{Key: keys[i], ExactSpelling: true})
 		return err
 	})
 	if err != nil {
@@ -119,14 +119,15 @@ func (b *historyBuilder) addKeys(ctx context.Context, keys [][]byte, omitContent
 	return nil
 }
 
-func (b *historyBuilder) findLists(ctx context.Context, key []byte) (lists []verifier.SignedRange, _ error) {
+func (b *historyBuilder) findLists(ctx context.Context, query client.Query) (lists []verifier.SignedRange, _ error) {
 	entryCount := 0
-	for list, err := range b.source.Client.FindPositions(ctx, b.source.Shard, client.Query{Key: key, ExactSpelling: true, To: b.file.Head.Size}) {
+	query.To = b.file.Head.Size
+	for list, err := range b.source.Client.FindPositions(ctx, b.source.Shard, query) {
 		if err != nil {
 			return nil, err
 		}
 		if entryCount += len(list.Positions); entryCount > maxHistoryEntries {
-			return nil, entry.Errorf(entry.CodeLimitExceeded, "key %q has more than %d entries, the limit of a history proof; use 'chainlog audit --key'", key, maxHistoryEntries)
+			return nil, entry.Errorf(entry.CodeLimitExceeded, "key %q has more than %d entries, the limit of a history proof; use 'chainlog audit --key'", query.Key, maxHistoryEntries)
 		}
 		slices.SortFunc(list.Signatures, func(a, b proof.ListSignature) int { return a.PublicKey.Compare(b.PublicKey) })
 		positions := append([]uint64{}, list.Positions...) // JSON [] and not null

@@ -16,9 +16,11 @@ type Filter struct {
 	Keys [][]byte `json:"keys,omitempty"`
 	// Grant selects the entries under this grant, or under a grant delegated from it.
 	Grant *uint64 `json:"grant,omitempty"`
+	// Signer selects the entries that this key signed, and those that a port inherited.
+	Signer *entry.PublicKey `json:"signer,omitempty"`
 }
 
-func (f Filter) isEmpty() bool { return f.Keys == nil && f.Grant == nil }
+func (f Filter) isEmpty() bool { return f.Keys == nil && f.Grant == nil && f.Signer == nil }
 
 // checkIsGrant tells a grant without entries from a position that holds no grant. It follows a passed audit.
 func (a *auditor) checkIsGrant(ctx context.Context, position uint64) error {
@@ -82,7 +84,11 @@ func newMatcher(filter Filter, shardID entry.Hash) *matcher {
 
 // isMatch judges e against the state before it.
 func (m *matcher) isMatch(e *entry.Entry, state *verifier.Verifier) bool {
-	if m.filter.isEmpty() || e.Sequence == 0 {
+	if m.filter.isEmpty() || e.Kind == 0 || e.Sequence == 0 && m.filter.Grant != nil {
+		return false
+	}
+	isBySigner := func(signature entry.Signature) bool { return signature.PublicKey == *m.filter.Signer }
+	if m.filter.Signer != nil && !slices.ContainsFunc(e.GetAuthorityEntry().Signatures, isBySigner) {
 		return false
 	}
 	return (m.filter.Keys == nil || m.hasKey(e)) && (m.filter.Grant == nil || m.isUnderGrant(e.Grant, state))

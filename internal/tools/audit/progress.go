@@ -43,7 +43,7 @@ func (a *auditor) saveProgress() error {
 	}
 	state := a.state.EncodeState()
 	if !a.options.Filter.isEmpty() && !a.hasMatch {
-		a.beforeFirstMatch = &resumePoint{Findings{a.report.Counts, slices.Clone(a.report.Failures)}, state}
+		a.beforeFirstMatch = &resumePoint{a.report.clone(), state}
 	}
 	heads := slices.DeleteFunc(a.listHeads(0, math.MaxUint64), func(head proof.Head) bool {
 		return slices.ContainsFunc(a.unsignedHeads, func(unsigned proof.Head) bool { return reflect.DeepEqual(unsigned, head) })
@@ -85,8 +85,7 @@ func (a *auditor) loadProgress() ([]proof.Head, error) {
 		if state, err = verifier.Restore(saved.BeforeFirstMatch.State); err != nil {
 			return nil, err
 		}
-		a.beforeFirstMatch, saved.Findings = saved.BeforeFirstMatch, saved.BeforeFirstMatch.Findings
-		saved.Findings.Failures = slices.Clone(saved.Findings.Failures)
+		a.beforeFirstMatch, saved.Findings = saved.BeforeFirstMatch, saved.BeforeFirstMatch.Findings.clone()
 	}
 	a.state, a.report.LastPosition, a.report.Findings = state, state.GetPosition(), saved.Findings
 	return saved.Heads, nil

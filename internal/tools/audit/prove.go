@@ -94,7 +94,7 @@ func (b *proofBuilder) planEntry(ctx context.Context, planned *verifier.EntryPro
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", position, err)
 	}
-	if !decoded.Kind.NeedsGrant() {
+	if !decoded.NeedsGrant() {
 		return decoded, nil
 	}
 	checkpointPosition, err := b.source.EnsureCheckpoint(ctx, position, b.head)
@@ -188,16 +188,18 @@ func trimSignatures(file *verifier.FileHeader, shardHead *proof.Head, trust veri
 	if err != nil {
 		return err
 	}
-	trimHead := func(name entry.ShardName, head *proof.Head) {
-		for i, signature := range slices.Backward(head.Signatures) {
-			trimmed := *head
-			trimmed.Signatures = slices.Delete(slices.Clone(head.Signatures), i, i+1)
-			if signature.Name == head.Origin && state.VerifyHead(name, trimmed) == nil {
-				*head = trimmed
-			}
+	trimHead(state, file.Shard, shardHead)
+	trimHead(state, entry.GetRegistryName(country), &file.Registry.Head)
+	return nil
+}
+
+// trimHead is trimSignatures for the head of the shard with that name.
+func trimHead(state *verifier.Registry, name entry.ShardName, head *proof.Head) {
+	for i, signature := range slices.Backward(head.Signatures) {
+		trimmed := *head
+		trimmed.Signatures = slices.Delete(slices.Clone(head.Signatures), i, i+1)
+		if signature.Name == head.Origin && state.VerifyHead(name, trimmed) == nil {
+			*head = trimmed
 		}
 	}
-	trimHead(file.Shard, shardHead)
-	trimHead(entry.GetRegistryName(country), &file.Registry.Head)
-	return nil
 }

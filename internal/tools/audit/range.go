@@ -247,6 +247,7 @@ func (t *rangeTask) countEntry(e *entry.Entry, verdict verifier.Verdict) {
 			entry.Errorf(entry.CodeRejectedEntry, "a majority of replicas signed an invalid entry: %v", verdict.Err)))
 		return
 	}
+	t.findings.countRetention(e, t.state)
 	counts.EventCount += uint64(len(e.Events))
 	if !e.HasStubs() {
 		counts.VerifiedCount++

@@ -61,6 +61,8 @@ func newFailure(position uint64, cause error) *Failure {
 // Findings are the counts and failures of a range of positions.
 type Findings struct {
 	Counts
+	// Retention has each policy that was set or applied, in order.
+	Retention []PolicyErasure `json:"retention,omitempty"`
 	// Failures are those at the lowest positions, in ascending order.
 	Failures []Failure `json:"failures,omitempty"`
 }
@@ -70,6 +72,10 @@ type Findings struct {
 func (f *Findings) isComplete() bool {
 	return f.TamperedCount+f.UnavailableCount == 0 &&
 		!slices.ContainsFunc(f.Failures, func(failure Failure) bool { return failure.Code != entry.CodeRejectedEntry })
+}
+
+func (f *Findings) clone() Findings {
+	return Findings{f.Counts, slices.Clone(f.Retention), slices.Clone(f.Failures)}
 }
 
 func (f *Findings) addFailure(failure *Failure) {
@@ -88,6 +94,9 @@ func (f *Findings) add(other Findings) {
 	f.UnavailableCount += other.UnavailableCount
 	f.EventCount += other.EventCount
 	f.ErasedEventCount += other.ErasedEventCount
+	for _, erasure := range other.Retention {
+		f.addPolicyErasure(erasure)
+	}
 	for i := range other.Failures {
 		f.addFailure(&other.Failures[i])
 	}

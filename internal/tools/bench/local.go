@@ -79,7 +79,7 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	plan.addLocalWorkers()
 	if cluster != nil {
 		// The workers stand for other machines. On a saturated one they must not starve the
-		// nodes' log writers, nor starve themselves (journal/connections.md).
+		// nodes' log writers, nor starve themselves (journal/decisions/connections.md).
 		launcher.WorkerCommand = slices.Concat([]string{"nice", "-n", "3"}, launcher.WorkerCommand)
 	}
 	if err := plan.save(directory); err != nil {

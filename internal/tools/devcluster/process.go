@@ -141,13 +141,20 @@ func (p *Process) GetPID() int {
 	return 0
 }
 
-// Signal sends a signal to the running process.
+// Signal sends a signal to the running process. If that has exited, the error names its exit status.
 func (p *Process) Signal(signal os.Signal) error {
-	run := p.getLiveRun()
+	p.mutex.Lock()
+	run := p.run
+	p.mutex.Unlock()
 	if run == nil {
 		return fmt.Errorf("send %q to %s: %w", signal, p.Name, os.ErrProcessDone)
 	}
-	return run.process.Signal(signal)
+	err := run.process.Signal(signal)
+	if errors.Is(err, os.ErrProcessDone) {
+		<-run.exited
+		return fmt.Errorf("send %q to %s: %w: %w", signal, p.Name, err, run.exitErr)
+	}
+	return err
 }
 
 // Pause sends SIGSTOP.

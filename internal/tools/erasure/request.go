@@ -87,6 +87,9 @@ func (r *Request) PlanErasure(ctx context.Context, logClient *client.Client) ([]
 			plan, err = planEvents(ctx, logClient, shard, events[shard])
 		}
 		if plan.Shard = shard; err == nil {
+			err = checkLegalHolds(ctx, logClient, &plan)
+		}
+		if err == nil {
 			err = r.addHolds(ctx, logClient, &plan, covered)
 		}
 		errs[slices.Index(r.Shards, shard)] = err

@@ -136,16 +136,23 @@ type Compaction struct {
 	Replicas []string `json:"replicas"`
 }
 
-// Compact is CompactShard for every tombstone that was acknowledged before the call.
+// Compact applies the retention policy, and is then CompactShard for every tombstone that was acknowledged before the call.
 func (o *Operator) Compact(ctx context.Context, shard entry.ShardName) (Compaction, error) {
 	result := Compaction{Shard: shard}
-	err := o.waitUntil(ctx, func() (string, error) {
+	confirmHead := func() (string, error) {
 		head, isConfirmed, err := o.Client.GetHead(ctx, shard, 0)
 		if result.Position = head.Size; err != nil || isConfirmed {
 			return "", err
 		}
 		return "a majority of " + string(shard), nil
-	})
+	}
+	err := o.waitUntil(ctx, confirmHead)
+	if err == nil {
+		err = o.Client.ApplyRetention(ctx, shard)
+	}
+	if err == nil {
+		err = o.waitUntil(ctx, confirmHead)
+	}
 	if err != nil {
 		return result, err
 	}

@@ -63,7 +63,7 @@ func (s *ShardStatus) listHolders(from, to uint64, history historyMatch) []strin
 
 func (c RangeCopies) describeProblem(shard entry.ShardName, expectedCount int) Problem {
 	problem := Problem{
-		Code:    "under_replicated",
+		Code:    problemUnderReplicated,
 		Message: fmt.Sprintf("positions %d to %d of %s have %d of %d copies, on nodes %v", c.From, c.To, shard, len(c.Nodes), expectedCount, c.Nodes),
 		Remedy:  "stop none of those nodes and replace none of their disks; the other replicas copy the range while they run",
 	}

@@ -328,8 +328,8 @@ func (s *clusterState) addProblems(status *ShardStatus, shard registry.ShardDefi
 		connectionProblems := s.connectionProblems[replica.node.Number]
 		status.Problems = append(status.Problems, connectionProblems...)
 		if replica.State == StateUnreachable && len(connectionProblems) == 0 {
-			add("node_unreachable", fmt.Sprintf("node %s at %s does not answer: %v", replica.Name, replica.node.Address, s.errs[replica.node.Number]),
-				fmt.Sprintf("start it, or if it is lost run 'chainlog node replace %s %s --with NEW_NODE'", s.registry.GetCountry(), replica.Name))
+			add(problemNodeUnreachable, fmt.Sprintf("node %s at %s in %s does not answer: %v", replica.Name, replica.node.Address, replica.node.FailureDomain, s.errs[replica.node.Number]),
+				fmt.Sprintf("start or reconnect each node; if one is lost, run 'chainlog node replace %s NODE --with NEW_NODE'", s.registry.GetCountry()))
 		}
 		if replica.State != StateUnreachable && !replica.isVoting() && len(replica.report.GetProblems()) == 0 {
 			add("not_voting", fmt.Sprintf("the replica of %s on %s is %s", shard.Name, replica.Name, replica.State), "wait for it before you stop another node")

@@ -111,7 +111,9 @@ func (r *replacement) appendChanges(changes ...entry.Change) error {
 	stream, _ := log.GetStream(entry.RootGrant, 0)
 	built := entry.Entry{Kind: entry.KindConfigure, Grant: entry.RootGrant, Session: stream.Session, Sequence: stream.LastSequence + 1, Configure: &entry.Configure{Changes: changes}}
 	for _, signer := range r.RootSigners {
-		built.Sign(log.GetShardID(), signer)
+		if _, err := built.TrySign(log.GetShardID(), signer); err != nil {
+			return err
+		}
 	}
 	prepared := &verifier.Prepare(log.GetShardID(), [][]byte{built.Encode()})[0]
 	if err := log.Check(prepared, r.timestamp); err != nil {

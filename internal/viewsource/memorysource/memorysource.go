@@ -65,7 +65,7 @@ func (s *Source) findRecords(kind entry.Kind, from, to uint64) []client.Record {
 		verdict := s.Log.GetVerdict(record.Position)
 		if decoded, err := entry.Decode(record.Data); err == nil && verdict.Err == nil && decoded.Kind == kind {
 			decoded.ComputeDigest(s.Log.ID)
-			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject, Issuers: verdict.Issuers})
+			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject, Party: verdict.Party, Issuers: verdict.Issuers})
 		}
 	}
 	return found
@@ -197,6 +197,19 @@ func (s *Source) OpenStream(_ context.Context, options viewsource.StreamOptions)
 	return s.NewStream(start), nil
 }
 
+// ReadRange implements viewsource.Source.
+func (s *Source) ReadRange(_ context.Context, state *verifier.Verifier, last uint64) iter.Seq2[viewsource.Batch, error] {
+	const recordsPerBatch = 8
+	return func(yield func(viewsource.Batch, error) bool) {
+		for reader := (&stream{shard: s, verifier: state}); state.GetPosition() < last; {
+			records := s.Log.ListRecords(state.GetPosition()+1, min(state.GetPosition()+recordsPerBatch, last))
+			if !yield(viewsource.Batch{Records: reader.applyRecords(records), Release: func() {}}, nil) {
+				return
+			}
+		}
+	}
+}
+
 // NewStream returns a stream of the records after the position of start.
 func (s *Source) NewStream(start *verifier.Verifier) viewsource.Stream {
 	return &stream{shard: s, verifier: start}
@@ -232,7 +245,7 @@ func (s *stream) applyRecords(records []entry.Record) []client.Record {
 	verified := make([]client.Record, len(records))
 	for index, record := range records {
 		verdict := s.verifier.Apply(&prepared[index], record.Timestamp)
-		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Issuers: verdict.Issuers, Rejected: verdict.Err}
+		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Party: verdict.Party, Issuers: verdict.Issuers, Rejected: verdict.Err}
 	}
 	return verified
 }

@@ -1,4 +1,4 @@
-// Package checker checks a recorded history against the promises of docs/guarantees.md. It imports
+// Package checker checks a recorded history against the promises of docs/reference/guarantees.md. It imports
 // no package of the product.
 package checker
 
@@ -7,6 +7,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 )
 
-// Promise names a section of docs/guarantees.md.
+// Promise names a section of docs/reference/guarantees.md.
 type Promise string
 
 // The promises.
@@ -63,14 +64,19 @@ type Report struct {
 // Check returns one report for each shard, in order of name.
 func Check(h history.History) []*Report {
 	var reports []*Report
+	checkers := make(map[string]*shardChecker)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range slices.Sorted(maps.Keys(h)) {
 		c := &shardChecker{Shard: h[name], report: &Report{Shard: name, Violations: map[Promise]*Violations{}, Counts: map[string]int{}}}
-		reports = append(reports, c.report)
+		reports, checkers[name] = append(reports, c.report), c
 		group.Go(func() error { c.checkShard(); return nil })
 	}
 	_ = group.Wait() // No function returns an error.
+	for name, port := range checkers {
+		countryName, _, _ := strings.Cut(name, "/")
+		port.checkRoutedWriters(checkers[countryName])
+	}
 	return reports
 }
 
@@ -107,6 +113,9 @@ func (c *shardChecker) checkShard() {
 	c.checkErasures()
 	c.checkKeyReads()
 	c.checkScans()
+	c.checkOwnReads()
+	c.checkRevokedKeys()
+	c.checkLosses()
 }
 
 func (c *shardChecker) reportViolation(promise Promise, format string, arguments ...any) {

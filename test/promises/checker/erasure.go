@@ -23,8 +23,16 @@ func (c *shardChecker) checkStub(source string, stub history.Stub) {
 func (c *shardChecker) checkErasures() {
 	for _, erasure := range c.Erasures {
 		isInLog := c.log.hasReceipt(erasure.Result) && slices.Contains(c.log.tombstones[erasure.Position], erasure.Target)
+		if erasure.Code == "legal_hold" {
+			c.report.Counts["erasures_refused_by_holds"]++
+		}
 		if erasure.Outcome == history.Saved && !isInLog {
 			c.reportViolation(DurableReceipt, "the log has no tombstone for %x with the receipt (%d, %x)", erasure.Target.KeyHash, erasure.Position, erasure.ChainHash)
+		}
+	}
+	for _, change := range c.Changes {
+		if change.Outcome == history.Saved && !c.log.hasReceipt(change) {
+			c.reportViolation(DurableReceipt, "the log has no legal hold, release or revocation with the receipt (%d, %x)", change.Position, change.ChainHash)
 		}
 	}
 	for _, event := range c.log.events {
@@ -74,7 +82,7 @@ func (c *shardChecker) checkScans() {
 			case isFound[id] && event.isErasedAt(scan.CompactedPosition):
 				c.reportViolation(Erasure, "%s holds the content at %v (marker %x:%x:%x) after tombstone %d was compacted",
 					scan.Location, event.Address, id.Writer, id.Number, id.Index, event.erasedAt)
-			case !isFound[id] && scan.IsReplica && event.erasedAt == 0 && event.writer != 0 && event.Position <= scan.CompactedPosition:
+			case !isFound[id] && scan.IsReplica && event.erasedAt == 0 && event.writer != 0 && !c.isRouted(event.writer) && event.Position <= scan.CompactedPosition:
 				c.reportViolation(DurableReceipt, "replica %s lacks the content at %v, which is not erased", scan.Location, event.Address)
 			}
 		}

@@ -33,7 +33,8 @@ type grant struct {
 
 var requiredPermissions = map[byte]byte{
 	spec.KindGrant: spec.PermissionGrant, spec.KindTombstone: spec.PermissionErase, spec.KindAttest: spec.PermissionAttest,
-	spec.KindSplit: spec.PermissionConfigure,
+	spec.KindSplit: spec.PermissionConfigure, spec.KindLegalHold: spec.PermissionConfigure,
+	spec.KindReleaseHold: spec.PermissionConfigure | spec.PermissionErase, spec.KindRetention: spec.PermissionConfigure | spec.PermissionErase,
 }
 
 func newGrantTable() *grantTable {
@@ -66,6 +67,8 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 		return t.applyInherit(e.Inherit, position)
 	case t.isPending:
 		return errors.New("the port has not finished its import")
+	case e.Kind == spec.KindCutoff, e.IsRetentionTombstone: // checkCutoff and checkTombstone judge them.
+		return nil
 	case e.Kind == spec.KindRevokeKey:
 		return t.revokeKey(e)
 	case e.Kind == spec.KindTrackKeys, e.Kind == spec.KindBackfill: // The keys in a backfill are not modelled.

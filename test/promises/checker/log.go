@@ -2,8 +2,10 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,10 +28,19 @@ type log struct {
 	positions map[appendID]uint64
 	// rowCount is the number of keys with an event that is neither erased nor expired.
 	rowCount uint32
+	// grants is the table after the last entry.
+	grants *grantTable
+	// splits holds the position of each port's first split, by name.
+	splits    map[string]uint64
+	epochs    []spec.Epoch
+	holds     legalHolds
+	retention retentionState
 }
 
 type logRecord struct {
 	chainHash spec.Hash
+	timestamp int64
+	grant     uint64
 	// fingerprintSum covers the positions up to this one.
 	fingerprintSum uint64
 	// eventEnd is the index in log.events that follows the record's last event.
@@ -100,11 +111,11 @@ func (c *shardChecker) replayLog() {
 	c.log = log{
 		records: []logRecord{{chainHash: c.final.ShardID}}, keys: map[spec.KeyHash]*keyState{},
 		tombstones: map[uint64][]spec.Target{}, positions: map[appendID]uint64{},
+		grants: newGrantTable(), splits: map[string]uint64{}, holds: newLegalHolds(),
 	}
 	var signatureChecks errgroup.Group
 	signatureChecks.SetLimit(runtime.GOMAXPROCS(0))
 	defer signatureChecks.Wait() //nolint:errcheck // No function returns an error.
-	grants := newGrantTable()
 	var previousTimestamp int64
 	for _, page := range c.Pages {
 		firstPosition := c.log.getSize() + 1
@@ -127,7 +138,7 @@ func (c *shardChecker) replayLog() {
 				c.reportViolation(VerifiedChain, "position %d has timestamp %d, after %d", position, record.Timestamp, previousTimestamp)
 			}
 			previousTimestamp = record.Timestamp
-			if err := grants.applyEntry(entries[index], position, record.Timestamp); err != nil {
+			if err := c.log.grants.applyEntry(entries[index], position, record.Timestamp); err != nil {
 				c.reportViolation(Authority, "position %d: %v", position, err)
 			}
 			c.applyEntry(entries[index], position, record.Timestamp)
@@ -154,7 +165,18 @@ func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int6
 	case spec.KindEvents:
 		c.applyEvents(e.Events, position, timestamp)
 	case spec.KindTombstone:
+		c.checkTombstone(e, position, timestamp)
 		l.applyTombstone(e.Targets, position)
+	case spec.KindLegalHold, spec.KindReleaseHold, spec.KindInherit:
+		c.applyLegalHold(e, position)
+	case spec.KindRetention:
+		l.retention.period = time.Duration(e.RetentionSeconds) * time.Second
+	case spec.KindCutoff:
+		c.checkCutoff(e, position)
+	case spec.KindSplit:
+		l.splits[e.Port] = cmp.Or(l.splits[e.Port], position)
+	case spec.KindEpoch:
+		c.applyEpoch(e.Epoch, position)
 	case spec.KindCheckpoint:
 		l.checkpoints = append(l.checkpoints, position)
 		l.expireRows(position, timestamp)
@@ -163,7 +185,7 @@ func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int6
 	chainHash := e.ComputeChainHash(previous.chainHash, position, timestamp)
 	l.tree.AppendLeaf(chainHash)
 	l.records = append(l.records, logRecord{
-		chainHash: chainHash, eventEnd: len(l.events), rowCount: l.rowCount,
+		chainHash: chainHash, timestamp: timestamp, grant: e.Grant, eventEnd: len(l.events), rowCount: l.rowCount,
 		fingerprintSum: previous.fingerprintSum + history.ComputeFingerprint(e, position, timestamp, chainHash),
 	})
 }

@@ -25,6 +25,20 @@ func (t *grantTable) revokeKey(e *spec.Entry) error {
 	return nil
 }
 
+// checkRevokedKeys checks that a country-wide revocation has reached the shard, whichever shard saved it.
+func (c *shardChecker) checkRevokedKeys() {
+	for _, key := range c.RevokedKeys {
+		for position, held := range c.log.grants.grants {
+			if held.Key != key {
+				continue
+			}
+			if c.report.Counts["revoked_grants"]++; !held.isRevoked {
+				c.reportViolation(Authority, "grant %d is live, although its key %x was revoked in the whole country", position, key)
+			}
+		}
+	}
+}
+
 // recordRotation keeps the keys that have controlled target since its last rotation by an ancestor.
 func (t *grantTable) recordRotation(target, signer *grant) {
 	if target.formerKeys = append(target.formerKeys, target.Key); signer != target || !t.isTrackingKeys {

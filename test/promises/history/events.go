@@ -29,6 +29,11 @@ type Writer struct {
 	IsConditional bool
 	// Forgery, if set, names the reason for which none of the writer's entries may be saved.
 	Forgery string
+	// KeyPrefix separates a port's keys from those of its country's shard, which its views merge in.
+	KeyPrefix string
+	// RoutedPort, if set, is the port that the writer addressed before it had a shard. The writer is
+	// then in the histories of both the port and its country's shard, and Shard names neither.
+	RoutedPort string
 }
 
 // Event is the content of a recorded event.
@@ -56,7 +61,7 @@ func (w *Writer) BuildEvents(number uint64) []Event {
 		payload = append(payload, strings.Repeat("x", max(0, w.PayloadBytes-len(payload)-2))...)
 		events[index] = Event{
 			Type:    fmt.Sprintf("%s%x/%x", typePrefix, w.ID, number),
-			Key:     fmt.Sprintf("key-%x-%d", w.Clock, random.Uint64()%uint64(w.KeyCount)),
+			Key:     fmt.Sprintf("%skey-%x-%d", w.KeyPrefix, w.Clock, random.Uint64()%uint64(w.KeyCount)),
 			Payload: append(payload, `"}`...),
 		}
 	}

@@ -30,6 +30,12 @@ type Shard struct {
 	Outages    []Outage
 	Scans      []Scan
 	Failures   []Failure
+	OwnReads   []OwnRead
+	// Changes are the results of legal holds, their releases, and country-wide revocations.
+	Changes []Result
+	// RevokedKeys are the keys whose country-wide revocation any shard of the country has saved.
+	RevokedKeys []spec.PublicKey
+	Losses      []Loss
 	// Pages are the final log, read after every other observation, and Finals describes it.
 	Pages  [][]byte
 	Finals []Final
@@ -154,6 +160,19 @@ type KeyRead struct {
 	Events []Stub
 }
 
+// OwnRead is a read by a key that has only the read-own permission.
+type OwnRead struct {
+	Operation string
+	// Grants are the key's grant and its descendants.
+	Grants []uint64
+	// Positions are those of the entries of which the answer disclosed anything.
+	Positions []uint64
+	// If To is not 0, the answer must have each entry with events under Grants from From to To.
+	From, To uint64
+	// Code is empty unless the read was refused or failed.
+	Code string
+}
+
 // Outage is an interval in which the shard had no majority.
 type Outage struct {
 	Clock    uint64
@@ -219,6 +238,10 @@ func (h History) Merge(other History) {
 		s.Outages = append(s.Outages, source.Outages...)
 		s.Scans = append(s.Scans, source.Scans...)
 		s.Failures = append(s.Failures, source.Failures...)
+		s.OwnReads = append(s.OwnReads, source.OwnReads...)
+		s.Changes = append(s.Changes, source.Changes...)
+		s.RevokedKeys = append(s.RevokedKeys, source.RevokedKeys...)
+		s.Losses = append(s.Losses, source.Losses...)
 		s.Pages = append(s.Pages, source.Pages...)
 		s.Finals = append(s.Finals, source.Finals...)
 	}

@@ -18,12 +18,8 @@ func (s *Shard) submitForgeries(ctx context.Context) {
 	}
 	signer, stream := keyClient.GetSigner(), uint8(0)
 	submitEntry := func(forgery string, sign func(*entry.Entry)) {
-		writer, sentAt := s.registerWriter(history.Writer{Forgery: forgery}), s.GetTime()
-		defer s.closeWriter(writer)
 		stream++
-		e := &entry.Entry{Kind: entry.KindEvents, Grant: grant, Stream: stream, Sequence: 1, Events: buildEvents(writer, 0)}
-		sign(e)
-		s.recordAppend(writer, 0, sentAt, convertResult(s.client.SubmitNew(ctx, s.Name, e.Encode())[0]))
+		s.submitSigned(ctx, forgery, &entry.Entry{Grant: grant, Stream: stream}, sign)
 	}
 	signCorrectly := func(e *entry.Entry) { e.Sign(s.id, signer) }
 
@@ -38,4 +34,13 @@ func (s *Shard) submitForgeries(ctx context.Context) {
 	if s.client.AppendEntries(ctx, s.Name, revocation)[0].Err == nil {
 		submitEntry("a revoked grant", signCorrectly)
 	}
+}
+
+// submitSigned submits and records the first entry of the grant and stream in e. forgery is as in history.Writer.
+func (s *Shard) submitSigned(ctx context.Context, forgery string, e *entry.Entry, sign func(*entry.Entry)) {
+	writer, sentAt := s.registerWriter(history.Writer{Forgery: forgery}), s.GetTime()
+	defer s.closeWriter(writer)
+	e.Kind, e.Sequence, e.Events = entry.KindEvents, 1, buildEvents(writer, 0)
+	sign(e)
+	s.recordAppend(writer, 0, sentAt, convertResult(s.client.SubmitNew(ctx, s.Name, e.Encode())[0]))
 }

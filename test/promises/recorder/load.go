@@ -11,6 +11,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
+	"github.com/ridgeway-exchange/chainlog/test/promises/history"
+	"github.com/ridgeway-exchange/chainlog/test/promises/spec"
 )
 
 // writersPerKey is the number of writers that share a key, and so compete for its streams.
@@ -35,6 +37,8 @@ type LoadOptions struct {
 	ReadInterval time.Duration
 	// The remaining intervals separate tombstones, checkpoints, compactions and rounds of forged entries.
 	EraseInterval, CheckpointInterval, CompactInterval, ForgeInterval time.Duration
+	// HoldInterval separates legal holds, and OwnReadInterval the reads of a key with read-own. Both need feature level 2.
+	HoldInterval, OwnReadInterval time.Duration
 }
 
 // Load is a running load.
@@ -43,6 +47,8 @@ type Load struct {
 	options LoadOptions
 	// operations includes everything that appends. Consumers stop later, so that they can catch up.
 	operations, consumers taskGroup
+	// revokedKeys holds the keys that are revoked in each country.
+	revokedKeys map[string][]spec.PublicKey
 }
 
 type taskGroup struct {
@@ -69,7 +75,7 @@ func (g *taskGroup) repeatTask(interval time.Duration, task func(context.Context
 
 // StartLoad starts the load on every shard. ctx bounds only the start.
 func (r *Recorder) StartLoad(ctx context.Context, options LoadOptions) (*Load, error) {
-	l := &Load{Recorder: r, options: options}
+	l := &Load{Recorder: r, options: options, revokedKeys: map[string][]spec.PublicKey{}}
 	l.operations.ctx, l.operations.cancel = context.WithCancel(context.Background())
 	l.consumers.ctx, l.consumers.cancel = context.WithCancel(context.Background())
 	var group errgroup.Group
@@ -104,6 +110,11 @@ func (l *Load) startShard(ctx context.Context, s *Shard, seed uint64) error {
 			return err
 		}
 	}
+	if options.OwnReadInterval > 0 {
+		if err := l.startBroker(ctx, s, seed); err != nil {
+			return err
+		}
+	}
 	if options.ConsumeReplicas {
 		l.consumers.Go(func() { s.consumeReplicas(l.consumers.ctx, head.Size) })
 	}
@@ -122,6 +133,7 @@ func (l *Load) startShard(ctx context.Context, s *Shard, seed uint64) error {
 	l.operations.repeatTask(options.CheckpointInterval, s.requestCheckpoint)
 	l.operations.repeatTask(options.CompactInterval, s.requestCompaction)
 	l.operations.repeatTask(options.ForgeInterval, s.submitForgeries)
+	l.operations.repeatTask(options.HoldInterval, s.replaceLegalHold)
 	return nil
 }
 
@@ -129,9 +141,23 @@ func (l *Load) startShard(ctx context.Context, s *Shard, seed uint64) error {
 func (s *Shard) WaitForReceipts(ctx context.Context) error {
 	startTime := s.GetTime()
 	if err := waitForAll(ctx, s, s.savedSentAt, func(sentAt int64) bool { return sentAt > startTime }); err != nil {
-		return fmt.Errorf("a writer of %s has saved nothing that it sent after time %d: %w", s.Name, startTime, err)
+		return fmt.Errorf("a writer of %s has saved nothing that it sent after time %d: %w; results since then: %v", s.Name, startTime, err, s.countStalledResults(startTime))
 	}
 	return nil
+}
+
+// countStalledResults counts the results after startTime of the writers that have saved nothing sent since then.
+// It tells a writer that gets no answer from one that works off a backlog, or whose conditions all fail.
+func (s *Shard) countStalledResults(startTime int64) map[string]int {
+	counts := map[string]int{}
+	s.Record(func(h *history.Shard) {
+		for _, finished := range h.Appends {
+			if sentAt, isLoadWriter := s.savedSentAt[finished.Writer]; isLoadWriter && sentAt <= startTime && finished.DoneAt > startTime {
+				counts[fmt.Sprintf("%x/%v/%s", finished.Writer, finished.Outcome, finished.Code)]++
+			}
+		}
+	})
+	return counts
 }
 
 // WaitForConsumers returns once each consumer of the load has every entry acknowledged before the call.

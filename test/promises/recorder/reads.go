@@ -26,11 +26,14 @@ const viewWaitTime = 200 * time.Millisecond
 func (r *Recorder) getViewService(address string) apiconnect.ViewServiceClient {
 	service, found := r.viewServices.Load(address)
 	if !found {
-		target := transport.Target{Address: address, Unauthenticated: true}
-		httpClient := transport.NewHTTPClient(r.client.GetCertificate(), target)
-		service, _ = r.viewServices.LoadOrStore(address, transport.NewViewClient(httpClient, target.GetURL()))
+		service, _ = r.viewServices.LoadOrStore(address, newViewService(r.client, address))
 	}
 	return service.(apiconnect.ViewServiceClient)
+}
+
+func newViewService(keyClient *client.Client, address string) apiconnect.ViewServiceClient {
+	target := transport.Target{Address: address, Unauthenticated: true}
+	return transport.NewViewClient(transport.NewHTTPClient(keyClient.GetCertificate(), target), target.GetURL())
 }
 
 func (s *Shard) newViewQuery(minPosition uint64) *api.ViewQuery {

@@ -36,6 +36,8 @@ type Shard struct {
 	*Recorder
 	Name entry.ShardName
 	id   spec.Hash
+	// keyPrefix is set for a port that opened during the load.
+	keyPrefix string
 
 	mutex    sync.Mutex
 	fragment *history.Shard

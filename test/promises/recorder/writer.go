@@ -20,11 +20,17 @@ const (
 	operationTimeout = 2 * time.Second
 )
 
+var appendGrant = entry.Grant{Subject: "promise check", Permissions: entry.PermissionAppend}
+
 // grantNewKey returns a client whose new key may append to the shard, and the position of its grant.
 func (s *Shard) grantNewKey(ctx context.Context) (*client.Client, uint64, error) {
-	signer := entry.GenerateSigner()
-	grant := entry.Grant{PublicKey: signer.GetPublicKey(), Subject: "promise check", Permissions: entry.PermissionAppend}
-	result := s.client.AppendEntries(ctx, s.Name, entry.Entry{Kind: entry.KindGrant, NewGrant: &grant})[0]
+	return s.issueGrant(ctx, s.client, entry.GenerateSigner(), appendGrant)
+}
+
+// issueGrant has issuer give grant to signer's key. It returns a client with that key, and the grant's position.
+func (s *Shard) issueGrant(ctx context.Context, issuer *client.Client, signer *entry.Signer, grant entry.Grant) (*client.Client, uint64, error) {
+	grant.PublicKey = signer.GetPublicKey()
+	result := issuer.AppendEntries(ctx, s.Name, entry.Entry{Kind: entry.KindGrant, NewGrant: &grant})[0]
 	if result.Err != nil {
 		return nil, 0, result.Err
 	}
@@ -35,7 +41,7 @@ func (s *Shard) grantNewKey(ctx context.Context) (*client.Client, uint64, error)
 // registerWriter adds a writer with the settings of template to the history.
 func (s *Shard) registerWriter(template history.Writer) *history.Writer {
 	template.ID, template.Clock, template.Shard = generateID(), s.clock, string(s.Name)
-	template.KeyCount = max(template.KeyCount, 1)
+	template.KeyCount, template.KeyPrefix = max(template.KeyCount, 1), s.keyPrefix
 	s.Record(func(h *history.Shard) { h.Writers = append(h.Writers, template) })
 	return &template
 }
@@ -139,6 +145,10 @@ func (s *Shard) eraseSample(ctx context.Context, random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		target.Position, target.Index = sample.position, index
 	}
+	s.eraseTarget(ctx, target)
+}
+
+func (s *Shard) eraseTarget(ctx context.Context, target spec.Target) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	tombstone := entry.Tombstone{Targets: []entry.Target{{KeyHash: target.KeyHash, Position: target.Position, Index: target.Index}}}

@@ -1,4 +1,4 @@
-// Package spec is a second implementation of the encodings and hashes in docs/format.md. It imports
+// Package spec is a second implementation of the encodings and hashes in docs/reference/format.md. It imports
 // only the standard library, so that a defect in the product cannot hide itself from the checker.
 package spec
 
@@ -34,6 +34,11 @@ const (
 	KindEpoch     = 14
 	KindTrackKeys = 15
 	KindBackfill  = 16
+
+	KindLegalHold   = 17
+	KindReleaseHold = 18
+	KindRetention   = 19
+	KindCutoff      = 20
 )
 
 // The permission bits that entries need.
@@ -68,6 +73,12 @@ type Grant struct {
 	ExpiresAt    int64
 }
 
+// Epoch holds the fields of an epoch that order it after the records before it.
+type Epoch struct {
+	Number, BaseSize uint64
+	BaseRoot         Hash
+}
+
 // Signature is one signature of an entry.
 type Signature struct {
 	Key   PublicKey
@@ -94,6 +105,15 @@ type Entry struct {
 	// HasPredecessor belongs to a genesis.
 	HasPredecessor bool
 	Inherit        *Inherit
+	// Port belongs to a split.
+	Port  string
+	Epoch Epoch
+	// HoldID belongs to a legal hold or its release, and HeldKeys to a hold.
+	HoldID   Hash
+	HeldKeys []KeyHash
+	// RetentionSeconds belongs to a policy, and the two positions to a cutoff.
+	RetentionSeconds, SweptPosition, CheckedPosition uint64
+	IsRetentionTombstone                             bool
 
 	Digest        Hash
 	Signatures    []Signature
@@ -181,7 +201,7 @@ func (e *Entry) readFields(r *reader) {
 		e.readGrant(r)
 		e.readPredecessor(r)
 	case KindSplit:
-		r.readBytes()   // port name
+		e.Port = string(r.readBytes())
 		r.readFixed(32) // port ID
 	case KindInherit:
 		e.Inherit = readInherit(r)
@@ -199,6 +219,27 @@ func (e *Entry) readFields(r *reader) {
 		e.Revoker = PublicKey(r.readFixed(32))
 		r.readBytes()        // country
 		r.readFixed(32 + 16) // scope and nonce
+	case KindRetention:
+		e.RetentionSeconds = r.readVarint()
+		r.readInt64() // signer time
+	case KindCutoff:
+		r.readVarint() // previous position
+		r.readInt64()  // clock
+		r.readVarint() // position
+		e.SweptPosition, e.CheckedPosition = r.readVarint(), r.readVarint()
+		if r.readByte() != 0 {
+			r.readFixed(32 + 8 + 32)        // previous chain hash, timestamp and digest
+			r.readFixed(96 * r.readCount()) // signatures
+			r.readFixed(32 * r.readCount()) // path
+		}
+	case KindLegalHold:
+		e.HoldID = Hash(r.readFixed(32))
+		r.readBytes() // case
+		for range r.readCount() {
+			e.HeldKeys = append(e.HeldKeys, KeyHash(r.readFixed(16)))
+		}
+	case KindReleaseHold:
+		e.HoldID = Hash(r.readFixed(32))
 	case KindReinstate:
 		r.readFixed(32) // digest
 	case KindTrackKeys:
@@ -216,7 +257,12 @@ func (e *Entry) readFields(r *reader) {
 			e.NewGrant.Key = PublicKey(r.readFixed(32))
 		}
 	case KindTombstone:
-		for range r.readCount() {
+		targetCount := r.readCount()
+		if e.IsRetentionTombstone = targetCount == 0; e.IsRetentionTombstone {
+			r.readVarint() // previous position of a retention tombstone
+			targetCount = r.readCount()
+		}
+		for range targetCount {
 			e.Targets = append(e.Targets, Target{KeyHash(r.readFixed(16)), r.readVarint(), int(binary.BigEndian.Uint16(r.readFixed(2)))})
 		}
 	case KindAttest:
@@ -224,9 +270,7 @@ func (e *Entry) readFields(r *reader) {
 		r.readBytes()       // view name
 		r.readFixed(4 + 32) // view version and manifest hash
 	case KindEpoch:
-		r.readVarint()                 // number
-		r.readVarint()                 // base size
-		r.readFixed(32)                // base root
+		e.Epoch = Epoch{r.readVarint(), r.readVarint(), Hash(r.readFixed(32))}
 		r.readFixed(2 * r.readCount()) // lost nodes
 	case KindCheckpoint:
 		r.readFixed(32) // state hash
@@ -247,7 +291,10 @@ func (e *Entry) readRoots(r *reader) {
 func (e *Entry) readGrant(r *reader) {
 	e.NewGrant.Key = PublicKey(r.readFixed(32))
 	r.readBytes() // subject
-	e.NewGrant.Permissions = r.readByte()
+	if e.NewGrant.Permissions = r.readByte(); e.NewGrant.Permissions == 0 {
+		r.readBytes() // party
+		e.NewGrant.Permissions = r.readByte()
+	}
 	for range r.readCount() {
 		e.NewGrant.TypePrefixes = append(e.NewGrant.TypePrefixes, string(r.readBytes()))
 	}

@@ -12,6 +12,7 @@ const (
 const (
 	FactTracksKeys = 1
 	FactFormerKeys = 2
+	FactLegalHold  = 8
 )
 
 // Inherit holds the fields of an inherit entry.
@@ -25,6 +26,7 @@ type Inherit struct {
 	IsRevoked bool
 	// FormerKeys are those that control the grant.
 	FormerKeys []PublicKey
+	HoldID     Hash
 }
 
 // readPredecessor reads the changes of a genesis. Outside a registry, only a port's has one.
@@ -72,7 +74,10 @@ func readInherit(r *reader) *Inherit {
 }
 
 func (i *Inherit) readFact(r *reader) {
-	if i.FactType = r.readByte(); i.FactType != FactFormerKeys {
+	if i.FactType = r.readByte(); i.FactType == FactLegalHold {
+		i.HoldID = Hash(r.readFixed(32))
+	}
+	if i.FactType != FactFormerKeys {
 		return
 	}
 	i.SourcePosition = r.readVarint()

@@ -43,6 +43,9 @@ const (
 	AdminServiceCreateCheckpointProcedure = "/chainlog.v1.AdminService/CreateCheckpoint"
 	// AdminServiceCompactProcedure is the fully-qualified name of the AdminService's Compact RPC.
 	AdminServiceCompactProcedure = "/chainlog.v1.AdminService/Compact"
+	// AdminServiceApplyRetentionProcedure is the fully-qualified name of the AdminService's
+	// ApplyRetention RPC.
+	AdminServiceApplyRetentionProcedure = "/chainlog.v1.AdminService/ApplyRetention"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/chainlog.v1.AdminService/Recover"
 	// AdminServicePlanRecoveryProcedure is the fully-qualified name of the AdminService's PlanRecovery
@@ -75,6 +78,9 @@ type AdminServiceClient interface {
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
 	// `configure` or `erase` in the shard.
 	Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error)
+	// ApplyRetention returns once the shard has a tombstone for every event that is due under its
+	// retention policy. With a policy, only the leader answers. It needs the permissions of Compact.
+	ApplyRetention(context.Context, *connect.Request[api.ApplyRetentionRequest]) (*connect.Response[api.ApplyRetentionResponse], error)
 	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
 	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
@@ -129,6 +135,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Compact")),
 			connect.WithClientOptions(opts...),
 		),
+		applyRetention: connect.NewClient[api.ApplyRetentionRequest, api.ApplyRetentionResponse](
+			httpClient,
+			baseURL+AdminServiceApplyRetentionProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ApplyRetention")),
+			connect.WithClientOptions(opts...),
+		),
 		recover: connect.NewClient[api.RecoverRequest, api.RecoverResponse](
 			httpClient,
 			baseURL+AdminServiceRecoverProcedure,
@@ -168,6 +180,7 @@ type adminServiceClient struct {
 	compareChainHash   *connect.Client[api.CompareChainHashRequest, api.CompareChainHashResponse]
 	createCheckpoint   *connect.Client[api.CreateCheckpointRequest, api.CreateCheckpointResponse]
 	compact            *connect.Client[api.CompactRequest, api.CompactResponse]
+	applyRetention     *connect.Client[api.ApplyRetentionRequest, api.ApplyRetentionResponse]
 	recover            *connect.Client[api.RecoverRequest, api.RecoverResponse]
 	planRecovery       *connect.Client[api.PlanRecoveryRequest, api.PlanRecoveryResponse]
 	listLiveGrants     *connect.Client[api.ListLiveGrantsRequest, api.ListLiveGrantsResponse]
@@ -193,6 +206,11 @@ func (c *adminServiceClient) CreateCheckpoint(ctx context.Context, req *connect.
 // Compact calls chainlog.v1.AdminService.Compact.
 func (c *adminServiceClient) Compact(ctx context.Context, req *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
 	return c.compact.CallUnary(ctx, req)
+}
+
+// ApplyRetention calls chainlog.v1.AdminService.ApplyRetention.
+func (c *adminServiceClient) ApplyRetention(ctx context.Context, req *connect.Request[api.ApplyRetentionRequest]) (*connect.Response[api.ApplyRetentionResponse], error) {
+	return c.applyRetention.CallUnary(ctx, req)
 }
 
 // Recover calls chainlog.v1.AdminService.Recover.
@@ -236,6 +254,9 @@ type AdminServiceHandler interface {
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
 	// `configure` or `erase` in the shard.
 	Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error)
+	// ApplyRetention returns once the shard has a tombstone for every event that is due under its
+	// retention policy. With a policy, only the leader answers. It needs the permissions of Compact.
+	ApplyRetention(context.Context, *connect.Request[api.ApplyRetentionRequest]) (*connect.Response[api.ApplyRetentionResponse], error)
 	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
 	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
@@ -286,6 +307,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Compact")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceApplyRetentionHandler := connect.NewUnaryHandler(
+		AdminServiceApplyRetentionProcedure,
+		svc.ApplyRetention,
+		connect.WithSchema(adminServiceMethods.ByName("ApplyRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceRecoverHandler := connect.NewUnaryHandler(
 		AdminServiceRecoverProcedure,
 		svc.Recover,
@@ -326,6 +353,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCreateCheckpointHandler.ServeHTTP(w, r)
 		case AdminServiceCompactProcedure:
 			adminServiceCompactHandler.ServeHTTP(w, r)
+		case AdminServiceApplyRetentionProcedure:
+			adminServiceApplyRetentionHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
 		case AdminServicePlanRecoveryProcedure:
@@ -359,6 +388,10 @@ func (UnimplementedAdminServiceHandler) CreateCheckpoint(context.Context, *conne
 
 func (UnimplementedAdminServiceHandler) Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.Compact is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ApplyRetention(context.Context, *connect.Request[api.ApplyRetentionRequest]) (*connect.Response[api.ApplyRetentionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.ApplyRetention is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {

@@ -3,7 +3,7 @@
 // Source: chainlog/v1/log.proto
 
 // The log's API. Signed and hashed structures travel as bytes in the encodings
-// of docs/format.md. Positions start at 1.
+// of docs/reference/format.md. Positions start at 1.
 package apiconnect
 
 import (
@@ -61,6 +61,9 @@ const (
 	ReadServiceGetRecordsProcedure = "/chainlog.v1.ReadService/GetRecords"
 	// ReadServiceFindRecordsProcedure is the fully-qualified name of the ReadService's FindRecords RPC.
 	ReadServiceFindRecordsProcedure = "/chainlog.v1.ReadService/FindRecords"
+	// ReadServiceFindOwnRecordsProcedure is the fully-qualified name of the ReadService's
+	// FindOwnRecords RPC.
+	ReadServiceFindOwnRecordsProcedure = "/chainlog.v1.ReadService/FindOwnRecords"
 	// ReadServiceFindPositionsProcedure is the fully-qualified name of the ReadService's FindPositions
 	// RPC.
 	ReadServiceFindPositionsProcedure = "/chainlog.v1.ReadService/FindPositions"
@@ -215,11 +218,15 @@ type ReadServiceClient interface {
 	GetLeafProof(context.Context, *connect.Request[api.GetLeafProofRequest]) (*connect.Response[api.GetLeafProofResponse], error)
 	// Read returns one page of consecutive records.
 	Read(context.Context, *connect.Request[api.ReadRequest]) (*connect.Response[api.ReadResponse], error)
-	// GetRecords returns single records, each proved into one head.
+	// GetRecords returns single records, each proved into one head. With read-own it
+	// returns only those of FindOwnRecords, and the grants that authorize them.
 	GetRecords(context.Context, *connect.Request[api.GetRecordsRequest]) (*connect.Response[api.GetRecordsResponse], error)
 	// FindRecords returns the accepted records of a key or a kind, each proved into one head.
 	// It cannot show that the replica omitted none: see FindPositions.
 	FindRecords(context.Context, *connect.Request[api.FindRecordsRequest]) (*connect.Response[api.FindRecordsResponse], error)
+	// FindOwnRecords returns the entries with events that were signed under the caller's grants with
+	// read-own, their renewals and the descendants of those. It cannot show that the replica omitted none.
+	FindOwnRecords(context.Context, *connect.Request[api.FindOwnRecordsRequest]) (*connect.Response[api.FindOwnRecordsResponse], error)
 	// FindPositions returns the replica's signed list of the accepted entries of a key
 	// or a kind. A list that a majority of the replicas sign is complete.
 	FindPositions(context.Context, *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error)
@@ -283,6 +290,12 @@ func NewReadServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(readServiceMethods.ByName("FindRecords")),
 			connect.WithClientOptions(opts...),
 		),
+		findOwnRecords: connect.NewClient[api.FindOwnRecordsRequest, api.FindOwnRecordsResponse](
+			httpClient,
+			baseURL+ReadServiceFindOwnRecordsProcedure,
+			connect.WithSchema(readServiceMethods.ByName("FindOwnRecords")),
+			connect.WithClientOptions(opts...),
+		),
 		findPositions: connect.NewClient[api.FindPositionsRequest, api.FindPositionsResponse](
 			httpClient,
 			baseURL+ReadServiceFindPositionsProcedure,
@@ -313,6 +326,7 @@ type readServiceClient struct {
 	read                *connect.Client[api.ReadRequest, api.ReadResponse]
 	getRecords          *connect.Client[api.GetRecordsRequest, api.GetRecordsResponse]
 	findRecords         *connect.Client[api.FindRecordsRequest, api.FindRecordsResponse]
+	findOwnRecords      *connect.Client[api.FindOwnRecordsRequest, api.FindOwnRecordsResponse]
 	findPositions       *connect.Client[api.FindPositionsRequest, api.FindPositionsResponse]
 	getCheckpoint       *connect.Client[api.GetCheckpointRequest, api.GetCheckpointResponse]
 	checkReadPermission *connect.Client[api.CheckReadPermissionRequest, api.CheckReadPermissionResponse]
@@ -353,6 +367,11 @@ func (c *readServiceClient) FindRecords(ctx context.Context, req *connect.Reques
 	return c.findRecords.CallUnary(ctx, req)
 }
 
+// FindOwnRecords calls chainlog.v1.ReadService.FindOwnRecords.
+func (c *readServiceClient) FindOwnRecords(ctx context.Context, req *connect.Request[api.FindOwnRecordsRequest]) (*connect.Response[api.FindOwnRecordsResponse], error) {
+	return c.findOwnRecords.CallUnary(ctx, req)
+}
+
 // FindPositions calls chainlog.v1.ReadService.FindPositions.
 func (c *readServiceClient) FindPositions(ctx context.Context, req *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error) {
 	return c.findPositions.CallUnary(ctx, req)
@@ -381,11 +400,15 @@ type ReadServiceHandler interface {
 	GetLeafProof(context.Context, *connect.Request[api.GetLeafProofRequest]) (*connect.Response[api.GetLeafProofResponse], error)
 	// Read returns one page of consecutive records.
 	Read(context.Context, *connect.Request[api.ReadRequest]) (*connect.Response[api.ReadResponse], error)
-	// GetRecords returns single records, each proved into one head.
+	// GetRecords returns single records, each proved into one head. With read-own it
+	// returns only those of FindOwnRecords, and the grants that authorize them.
 	GetRecords(context.Context, *connect.Request[api.GetRecordsRequest]) (*connect.Response[api.GetRecordsResponse], error)
 	// FindRecords returns the accepted records of a key or a kind, each proved into one head.
 	// It cannot show that the replica omitted none: see FindPositions.
 	FindRecords(context.Context, *connect.Request[api.FindRecordsRequest]) (*connect.Response[api.FindRecordsResponse], error)
+	// FindOwnRecords returns the entries with events that were signed under the caller's grants with
+	// read-own, their renewals and the descendants of those. It cannot show that the replica omitted none.
+	FindOwnRecords(context.Context, *connect.Request[api.FindOwnRecordsRequest]) (*connect.Response[api.FindOwnRecordsResponse], error)
 	// FindPositions returns the replica's signed list of the accepted entries of a key
 	// or a kind. A list that a majority of the replicas sign is complete.
 	FindPositions(context.Context, *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error)
@@ -445,6 +468,12 @@ func NewReadServiceHandler(svc ReadServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(readServiceMethods.ByName("FindRecords")),
 		connect.WithHandlerOptions(opts...),
 	)
+	readServiceFindOwnRecordsHandler := connect.NewUnaryHandler(
+		ReadServiceFindOwnRecordsProcedure,
+		svc.FindOwnRecords,
+		connect.WithSchema(readServiceMethods.ByName("FindOwnRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	readServiceFindPositionsHandler := connect.NewUnaryHandler(
 		ReadServiceFindPositionsProcedure,
 		svc.FindPositions,
@@ -479,6 +508,8 @@ func NewReadServiceHandler(svc ReadServiceHandler, opts ...connect.HandlerOption
 			readServiceGetRecordsHandler.ServeHTTP(w, r)
 		case ReadServiceFindRecordsProcedure:
 			readServiceFindRecordsHandler.ServeHTTP(w, r)
+		case ReadServiceFindOwnRecordsProcedure:
+			readServiceFindOwnRecordsHandler.ServeHTTP(w, r)
 		case ReadServiceFindPositionsProcedure:
 			readServiceFindPositionsHandler.ServeHTTP(w, r)
 		case ReadServiceGetCheckpointProcedure:
@@ -520,6 +551,10 @@ func (UnimplementedReadServiceHandler) GetRecords(context.Context, *connect.Requ
 
 func (UnimplementedReadServiceHandler) FindRecords(context.Context, *connect.Request[api.FindRecordsRequest]) (*connect.Response[api.FindRecordsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ReadService.FindRecords is not implemented"))
+}
+
+func (UnimplementedReadServiceHandler) FindOwnRecords(context.Context, *connect.Request[api.FindOwnRecordsRequest]) (*connect.Response[api.FindOwnRecordsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ReadService.FindOwnRecords is not implemented"))
 }
 
 func (UnimplementedReadServiceHandler) FindPositions(context.Context, *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error) {

@@ -38,8 +38,19 @@ const (
 	// ViewServiceListHoldingsProcedure is the fully-qualified name of the ViewService's ListHoldings
 	// RPC.
 	ViewServiceListHoldingsProcedure = "/chainlog.v1.ViewService/ListHoldings"
+	// ViewServiceGetOwnShipmentProcedure is the fully-qualified name of the ViewService's
+	// GetOwnShipment RPC.
+	ViewServiceGetOwnShipmentProcedure = "/chainlog.v1.ViewService/GetOwnShipment"
+	// ViewServiceListOwnHoldingsProcedure is the fully-qualified name of the ViewService's
+	// ListOwnHoldings RPC.
+	ViewServiceListOwnHoldingsProcedure = "/chainlog.v1.ViewService/ListOwnHoldings"
+	// ViewServiceWatchProcedure is the fully-qualified name of the ViewService's Watch RPC.
+	ViewServiceWatchProcedure = "/chainlog.v1.ViewService/Watch"
 	// ViewServiceGetRowsProcedure is the fully-qualified name of the ViewService's GetRows RPC.
 	ViewServiceGetRowsProcedure = "/chainlog.v1.ViewService/GetRows"
+	// ViewServiceListRowsOnHoldProcedure is the fully-qualified name of the ViewService's
+	// ListRowsOnHold RPC.
+	ViewServiceListRowsOnHoldProcedure = "/chainlog.v1.ViewService/ListRowsOnHold"
 	// ViewServiceListIndexedKeysProcedure is the fully-qualified name of the ViewService's
 	// ListIndexedKeys RPC.
 	ViewServiceListIndexedKeysProcedure = "/chainlog.v1.ViewService/ListIndexedKeys"
@@ -59,8 +70,16 @@ type ViewServiceClient interface {
 	GetShipment(context.Context, *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error)
 	// ListHoldings returns the keys that a party holds.
 	ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error)
+	// GetOwnShipment needs only read-own. It answers for a shipment that a party of the caller's grants has received and holds.
+	GetOwnShipment(context.Context, *connect.Request[api.GetOwnShipmentRequest]) (*connect.Response[api.GetOwnShipmentResponse], error)
+	// ListOwnHoldings needs only read-own for the party. It returns the keys for which GetOwnShipment names that party.
+	ListOwnHoldings(context.Context, *connect.Request[api.ListOwnHoldingsRequest]) (*connect.Response[api.ListOwnHoldingsResponse], error)
+	// Watch sends the custody of a key or the holdings of a party, and then each change, until the caller's permission ends.
+	Watch(context.Context, *connect.Request[api.WatchRequest]) (*connect.ServerStreamForClient[api.WatchResponse], error)
 	// GetRows returns stored rows, for a client that merges those of several shards.
 	GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error)
+	// ListRowsOnHold returns the stored rows that have an open hold. The client applies the releases in other rows.
+	ListRowsOnHold(context.Context, *connect.Request[api.ListRowsOnHoldRequest]) (*connect.Response[api.ListRowsOnHoldResponse], error)
 	// ListIndexedKeys returns the keys whose expired rows the candidates of ListHoldings cover.
 	ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error)
 	// ListExpiredCandidates replaces ListIndexedKeys if the view holds all shards of a query.
@@ -94,10 +113,34 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(viewServiceMethods.ByName("ListHoldings")),
 			connect.WithClientOptions(opts...),
 		),
+		getOwnShipment: connect.NewClient[api.GetOwnShipmentRequest, api.GetOwnShipmentResponse](
+			httpClient,
+			baseURL+ViewServiceGetOwnShipmentProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("GetOwnShipment")),
+			connect.WithClientOptions(opts...),
+		),
+		listOwnHoldings: connect.NewClient[api.ListOwnHoldingsRequest, api.ListOwnHoldingsResponse](
+			httpClient,
+			baseURL+ViewServiceListOwnHoldingsProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("ListOwnHoldings")),
+			connect.WithClientOptions(opts...),
+		),
+		watch: connect.NewClient[api.WatchRequest, api.WatchResponse](
+			httpClient,
+			baseURL+ViewServiceWatchProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 		getRows: connect.NewClient[api.GetRowsRequest, api.GetRowsResponse](
 			httpClient,
 			baseURL+ViewServiceGetRowsProcedure,
 			connect.WithSchema(viewServiceMethods.ByName("GetRows")),
+			connect.WithClientOptions(opts...),
+		),
+		listRowsOnHold: connect.NewClient[api.ListRowsOnHoldRequest, api.ListRowsOnHoldResponse](
+			httpClient,
+			baseURL+ViewServiceListRowsOnHoldProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("ListRowsOnHold")),
 			connect.WithClientOptions(opts...),
 		),
 		listIndexedKeys: connect.NewClient[api.ListIndexedKeysRequest, api.ListIndexedKeysResponse](
@@ -131,7 +174,11 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type viewServiceClient struct {
 	getShipment           *connect.Client[api.GetShipmentRequest, api.GetShipmentResponse]
 	listHoldings          *connect.Client[api.ListHoldingsRequest, api.ListHoldingsResponse]
+	getOwnShipment        *connect.Client[api.GetOwnShipmentRequest, api.GetOwnShipmentResponse]
+	listOwnHoldings       *connect.Client[api.ListOwnHoldingsRequest, api.ListOwnHoldingsResponse]
+	watch                 *connect.Client[api.WatchRequest, api.WatchResponse]
 	getRows               *connect.Client[api.GetRowsRequest, api.GetRowsResponse]
+	listRowsOnHold        *connect.Client[api.ListRowsOnHoldRequest, api.ListRowsOnHoldResponse]
 	listIndexedKeys       *connect.Client[api.ListIndexedKeysRequest, api.ListIndexedKeysResponse]
 	listExpiredCandidates *connect.Client[api.ListExpiredCandidatesRequest, api.ListExpiredCandidatesResponse]
 	getDigest             *connect.Client[api.GetDigestRequest, api.GetDigestResponse]
@@ -148,9 +195,29 @@ func (c *viewServiceClient) ListHoldings(ctx context.Context, req *connect.Reque
 	return c.listHoldings.CallUnary(ctx, req)
 }
 
+// GetOwnShipment calls chainlog.v1.ViewService.GetOwnShipment.
+func (c *viewServiceClient) GetOwnShipment(ctx context.Context, req *connect.Request[api.GetOwnShipmentRequest]) (*connect.Response[api.GetOwnShipmentResponse], error) {
+	return c.getOwnShipment.CallUnary(ctx, req)
+}
+
+// ListOwnHoldings calls chainlog.v1.ViewService.ListOwnHoldings.
+func (c *viewServiceClient) ListOwnHoldings(ctx context.Context, req *connect.Request[api.ListOwnHoldingsRequest]) (*connect.Response[api.ListOwnHoldingsResponse], error) {
+	return c.listOwnHoldings.CallUnary(ctx, req)
+}
+
+// Watch calls chainlog.v1.ViewService.Watch.
+func (c *viewServiceClient) Watch(ctx context.Context, req *connect.Request[api.WatchRequest]) (*connect.ServerStreamForClient[api.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, req)
+}
+
 // GetRows calls chainlog.v1.ViewService.GetRows.
 func (c *viewServiceClient) GetRows(ctx context.Context, req *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error) {
 	return c.getRows.CallUnary(ctx, req)
+}
+
+// ListRowsOnHold calls chainlog.v1.ViewService.ListRowsOnHold.
+func (c *viewServiceClient) ListRowsOnHold(ctx context.Context, req *connect.Request[api.ListRowsOnHoldRequest]) (*connect.Response[api.ListRowsOnHoldResponse], error) {
+	return c.listRowsOnHold.CallUnary(ctx, req)
 }
 
 // ListIndexedKeys calls chainlog.v1.ViewService.ListIndexedKeys.
@@ -179,8 +246,16 @@ type ViewServiceHandler interface {
 	GetShipment(context.Context, *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error)
 	// ListHoldings returns the keys that a party holds.
 	ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error)
+	// GetOwnShipment needs only read-own. It answers for a shipment that a party of the caller's grants has received and holds.
+	GetOwnShipment(context.Context, *connect.Request[api.GetOwnShipmentRequest]) (*connect.Response[api.GetOwnShipmentResponse], error)
+	// ListOwnHoldings needs only read-own for the party. It returns the keys for which GetOwnShipment names that party.
+	ListOwnHoldings(context.Context, *connect.Request[api.ListOwnHoldingsRequest]) (*connect.Response[api.ListOwnHoldingsResponse], error)
+	// Watch sends the custody of a key or the holdings of a party, and then each change, until the caller's permission ends.
+	Watch(context.Context, *connect.Request[api.WatchRequest], *connect.ServerStream[api.WatchResponse]) error
 	// GetRows returns stored rows, for a client that merges those of several shards.
 	GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error)
+	// ListRowsOnHold returns the stored rows that have an open hold. The client applies the releases in other rows.
+	ListRowsOnHold(context.Context, *connect.Request[api.ListRowsOnHoldRequest]) (*connect.Response[api.ListRowsOnHoldResponse], error)
 	// ListIndexedKeys returns the keys whose expired rows the candidates of ListHoldings cover.
 	ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error)
 	// ListExpiredCandidates replaces ListIndexedKeys if the view holds all shards of a query.
@@ -210,10 +285,34 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(viewServiceMethods.ByName("ListHoldings")),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceGetOwnShipmentHandler := connect.NewUnaryHandler(
+		ViewServiceGetOwnShipmentProcedure,
+		svc.GetOwnShipment,
+		connect.WithSchema(viewServiceMethods.ByName("GetOwnShipment")),
+		connect.WithHandlerOptions(opts...),
+	)
+	viewServiceListOwnHoldingsHandler := connect.NewUnaryHandler(
+		ViewServiceListOwnHoldingsProcedure,
+		svc.ListOwnHoldings,
+		connect.WithSchema(viewServiceMethods.ByName("ListOwnHoldings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	viewServiceWatchHandler := connect.NewServerStreamHandler(
+		ViewServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(viewServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	viewServiceGetRowsHandler := connect.NewUnaryHandler(
 		ViewServiceGetRowsProcedure,
 		svc.GetRows,
 		connect.WithSchema(viewServiceMethods.ByName("GetRows")),
+		connect.WithHandlerOptions(opts...),
+	)
+	viewServiceListRowsOnHoldHandler := connect.NewUnaryHandler(
+		ViewServiceListRowsOnHoldProcedure,
+		svc.ListRowsOnHold,
+		connect.WithSchema(viewServiceMethods.ByName("ListRowsOnHold")),
 		connect.WithHandlerOptions(opts...),
 	)
 	viewServiceListIndexedKeysHandler := connect.NewUnaryHandler(
@@ -246,8 +345,16 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceGetShipmentHandler.ServeHTTP(w, r)
 		case ViewServiceListHoldingsProcedure:
 			viewServiceListHoldingsHandler.ServeHTTP(w, r)
+		case ViewServiceGetOwnShipmentProcedure:
+			viewServiceGetOwnShipmentHandler.ServeHTTP(w, r)
+		case ViewServiceListOwnHoldingsProcedure:
+			viewServiceListOwnHoldingsHandler.ServeHTTP(w, r)
+		case ViewServiceWatchProcedure:
+			viewServiceWatchHandler.ServeHTTP(w, r)
 		case ViewServiceGetRowsProcedure:
 			viewServiceGetRowsHandler.ServeHTTP(w, r)
+		case ViewServiceListRowsOnHoldProcedure:
+			viewServiceListRowsOnHoldHandler.ServeHTTP(w, r)
 		case ViewServiceListIndexedKeysProcedure:
 			viewServiceListIndexedKeysHandler.ServeHTTP(w, r)
 		case ViewServiceListExpiredCandidatesProcedure:
@@ -273,8 +380,24 @@ func (UnimplementedViewServiceHandler) ListHoldings(context.Context, *connect.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListHoldings is not implemented"))
 }
 
+func (UnimplementedViewServiceHandler) GetOwnShipment(context.Context, *connect.Request[api.GetOwnShipmentRequest]) (*connect.Response[api.GetOwnShipmentResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.GetOwnShipment is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) ListOwnHoldings(context.Context, *connect.Request[api.ListOwnHoldingsRequest]) (*connect.Response[api.ListOwnHoldingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListOwnHoldings is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Watch(context.Context, *connect.Request[api.WatchRequest], *connect.ServerStream[api.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.Watch is not implemented"))
+}
+
 func (UnimplementedViewServiceHandler) GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.GetRows is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) ListRowsOnHold(context.Context, *connect.Request[api.ListRowsOnHoldRequest]) (*connect.Response[api.ListRowsOnHoldResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListRowsOnHold is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error) {

@@ -1,0 +1,34 @@
+package endtoend
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestMain(m *testing.M) { testutil.RunSimulations(m) }
+
+// Without testutil.RunSimulations, this test crashes the race detector.
+func TestConcurrentExpiredTimersAllFire(t *testing.T) {
+	const goroutineCount, timerCount = 8, 2000
+	synctest.Test(t, func(t *testing.T) {
+		var group sync.WaitGroup
+		startTime := time.Now()
+		for range goroutineCount {
+			group.Go(func() {
+				for range timerCount {
+					fired := make(chan struct{})
+					time.AfterFunc(0, func() { close(fired) })
+					<-fired
+					<-time.After(0)
+				}
+			})
+		}
+		if group.Wait(); time.Since(startTime) != 0 {
+			t.Errorf("the timers took %s of virtual time, expected none", time.Since(startTime))
+		}
+	})
+}
