@@ -207,7 +207,7 @@ func (b *backfill) checkAdoptedChain(ctx context.Context, peer peerArchive, end 
 		}
 		if previous, isPreviousVerified = stored.LastChainHash, stored.IsVerified; isObjectDamage(err) {
 			// The peers upload it again, from their files or from the prefix, and the backfill is retried.
-			b.shard.archiver.Load().config.ReportLoss(ctx, first)
+			b.shard.reportObjectDamage(ctx, err)
 		}
 	}
 	return err

@@ -86,7 +86,7 @@ func TestDeletionThatOutlastsALostSuccessorAndADiskLosesNothing(t *testing.T) {
 	testutil.RequireNoError(t, f.runArchivers())
 	predecessor := f.bucket.listSegmentNames()[0]
 	name, _ := sealed.ParseName(strings.TrimPrefix(predecessor, deleter.log.getObjectPrefix()))
-	successor := deleter.log.getObjectPrefix() + name.DeriveSuccessor().String()
+	successor := deleter.log.getObjectPrefix() + name.DeriveSuccessor(1).String()
 	f.bucket.objects[successor], f.bucket.delaysDeletions, holder.isAway = f.bucket.objects[predecessor], true, true
 	if err := f.runArchivers(); !errors.Is(err, errOutage) {
 		t.Fatalf("the archivers returned %v, expected the delayed deletion", err)

@@ -85,7 +85,7 @@ func (s *ShardStore) provideRestoredObject(ctx context.Context, l *recordLog, so
 		return object, err
 	}
 	getPosition := func() (uint64, error) { return l.getPosition(), nil }
-	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(), getPosition, func(_ uint64, visit recordVisitor) error { return scan(visit) }); err != nil {
+	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(s.store.options.DrawNonce()), getPosition, func(_ uint64, visit recordVisitor) error { return scan(visit) }); err != nil {
 		return object, fmt.Errorf("%w: %w", ErrNotUploaded, err)
 	}
 	err = checkObject(&object)

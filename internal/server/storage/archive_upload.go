@@ -123,7 +123,7 @@ func (a *Archiver) uploadSuccessor(ctx context.Context, latest *Reference, scan 
 		return Object{}, errReplicaIsBehind
 	}
 	selectPosition := func() (uint64, error) { return a.syncCommittedTombstones(ctx) }
-	return a.log.uploadObject(ctx, latest.deriveSuccessor(), selectPosition, func(position uint64, visit recordVisitor) error {
+	return a.log.uploadObject(ctx, latest.deriveSuccessor(a.shard.store.options.DrawNonce()), selectPosition, func(position uint64, visit recordVisitor) error {
 		// A compaction during the scan may add stubs, so PrepareObject follows it.
 		if err := scan(position, visit); err != nil || a.config.PrepareObject == nil {
 			return err

@@ -107,10 +107,18 @@ func (s *ShardStore) syncIntactRecords(log *recordLog, state logState, maxPositi
 func (s *ShardStore) Backfill(ctx context.Context, copies ...batch.Copy) error {
 	for s.GetFirstPosition() > 1 {
 		if err := (&backfill{shard: s, copies: copies}).run(ctx); err != nil {
+			s.reportObjectDamage(ctx, err)
 			return err
 		}
 	}
 	return nil
+}
+
+// reportObjectDamage makes the peers replace the object that err calls missing or wrong, if there is one.
+func (s *ShardStore) reportObjectDamage(ctx context.Context, err error) {
+	if failure, isFound := errors.AsType[objectError](err); isFound && isObjectDamage(failure) && s.archiver.Load() != nil {
+		s.archiver.Load().config.ReportLoss(ctx, failure.name.First)
+	}
 }
 
 // BackfillAndRestoreVerifier is Backfill followed by RestoreVerifier, without verifying a record twice.

@@ -43,10 +43,10 @@ func (r *Reference) copyAsOutdated() Reference {
 }
 
 // deriveSuccessor returns a new name above every one that the replica has used.
-func (r *Reference) deriveSuccessor() sealed.Name {
+func (r *Reference) deriveSuccessor(nonce uint64) sealed.Name {
 	latest := r.Name
 	latest.Generation = max(r.Generation, r.SupersededGeneration)
-	return latest.DeriveSuccessor()
+	return latest.DeriveSuccessor(nonce)
 }
 
 // Encode returns the form in which replicas store and exchange r.

@@ -41,8 +41,16 @@ const (
 // ErrObjectStore means that the object store did not return what it should hold. Nothing local is damaged.
 var ErrObjectStore = derived.ErrStore
 
+// objectError is a failure of a segment's object. It wraps ErrObjectStore.
+type objectError struct {
+	error
+	name sealed.Name
+}
+
+func (e objectError) Unwrap() error { return e.error }
+
 func newObjectError(name sealed.Name, cause error) error {
-	return fmt.Errorf("%w: object %s: %w", ErrObjectStore, name, cause)
+	return objectError{fmt.Errorf("%w: object %s: %w", ErrObjectStore, name, cause), name}
 }
 
 // isObjectDamage reports whether the store answered, with a missing or wrong object.
@@ -268,7 +276,7 @@ func (l *recordLog) readEvicted(from, to uint64, needsErasure bool) ([]sealed.Re
 		}
 		records, err := l.readObject(stored.Object, from, to)
 		if isObjectDamage(err) {
-			err = errors.Join(err, l.replaceDamagedObject(stored, errors.Is(err, fs.ErrNotExist)))
+			err = errors.Join(err, l.replaceDamagedObject(stored))
 		}
 		if err != nil || !needsErasure || l.objects.isCurrent(stored) {
 			return stored, records, err
@@ -295,10 +303,10 @@ func (l *recordLog) readEvicted(from, to uint64, needsErasure bool) ([]sealed.Re
 	}
 }
 
-// replaceDamagedObject leaves an object to the Archiver. If it is missing and has a successor, the
-// reference names that at once, unverified: verification needs the index, which may need this segment.
-func (l *recordLog) replaceDamagedObject(damaged *Reference, isMissing bool) error {
-	if err := l.invalidateObject(l.getSegment(damaged.First)); err != nil || !isMissing {
+// replaceDamagedObject leaves an object to the Archiver. If it has a successor, the reference names that at once,
+// unverified: verification needs the index, which may need this segment, and a backfill's prefix has no Archiver.
+func (l *recordLog) replaceDamagedObject(damaged *Reference) error {
+	if err := l.invalidateObject(l.getSegment(damaged.First)); err != nil {
 		return err
 	}
 	listing, err := l.listObjects(l.lifetime, damaged.GetSegmentPrefix())

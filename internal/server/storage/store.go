@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,6 +69,7 @@ type Options struct {
 	FileSystem    vfs.FS
 	SegmentHeight uint8
 	GetTime       func() time.Time
+	DrawNonce     func() uint64
 }
 
 // Store is the storage of one node. It is safe for concurrent use.
@@ -98,6 +100,9 @@ func (o Options) addDefaults(directory string) Options {
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now
+	}
+	if o.DrawNonce == nil {
+		o.DrawNonce = rand.Uint64
 	}
 	if o.Files == nil {
 		o.Files = localFileStore{o.FileSystem, directory}

@@ -3,7 +3,6 @@ package sealed
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -22,9 +21,9 @@ type Name struct {
 	Nonce      uint64
 }
 
-// DeriveSuccessor returns a new name that follows n.
-func (n Name) DeriveSuccessor() Name {
-	return Name{n.First, n.LastChainHash, n.Generation + 1, rand.Uint64()}
+// DeriveSuccessor returns a new name that follows n. nonce must be random.
+func (n Name) DeriveSuccessor(nonce uint64) Name {
+	return Name{n.First, n.LastChainHash, n.Generation + 1, nonce}
 }
 
 // Compare orders the names of one segment. An object is only ever replaced by a later one.

@@ -64,7 +64,7 @@ func (c *cluster) startProcess(n *node) {
 	var err error
 	p.store, err = storage.Open(storageDirectory, storage.Options{
 		Logger: slog.New(slog.DiscardHandler), MaintenanceBytesPerSecond: math.MaxInt, FileSystem: fileSystem, SegmentHeight: segmentHeight,
-		Objects: connection{&c.bucket, p}, LocalHistoryBytes: n.localHistoryBytes,
+		Objects: connection{&c.bucket, p}, LocalHistoryBytes: n.localHistoryBytes, DrawNonce: rand.New(rand.NewPCG(seed, 1)).Uint64,
 		// Half of the processes defer every rewrite until the final check expedites it.
 		ErasureDeadline: time.Duration(seed>>8&1) * time.Hour, GetTime: func() time.Time { return time.UnixMicro(c.log.GetClock()) },
 	})
