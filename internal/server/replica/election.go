@@ -30,6 +30,10 @@ const (
 	// After a Write that took slowWriteDuration, a preferred leader does not ask to lead for slowDiskPenalty.
 	slowWriteDuration = 250 * time.Millisecond
 	slowDiskPenalty   = 30 * time.Second
+	// Pings do not show whether the others can elect a successor of a slow leader. A follower therefore ignores that
+	// leader for at most successorTimeout, and follows it for slowLeaderRetention if it still leads or has won again.
+	successorTimeout    = 500 * time.Millisecond
+	slowLeaderRetention = 32 * time.Second
 )
 
 // electionTimer decides when a follower campaigns or asks for the leadership.
@@ -47,6 +51,15 @@ type electionTimer struct {
 	followedOffset uint64
 	// slowDiskAt is when a Write last took longer than slowWriteDuration, or 0.
 	slowDiskAt time.Duration
+	// forgottenTerm and forgottenAt are those of the last forgetLeader.
+	forgottenTerm uint64
+	forgottenAt   time.Duration
+	// Until retainedUntil, the leader of retainedTerm is followed even if it is slow.
+	retainedTerm  uint64
+	retainedUntil time.Duration
+	// nextTransferAt and transferShift are the backoff of this replica's transfers. It lasts until another replica leads.
+	nextTransferAt time.Duration
+	transferShift  int
 }
 
 // mayCampaign reports whether the restart rule and the replica's state allow an election.
@@ -78,10 +91,26 @@ func (e *electionTimer) getCampaignDelay() time.Duration {
 
 func (e *electionTimer) handleNewLeader() {
 	e.preVoteCount, e.termCount = 0, 0
+	if !e.isLeader() {
+		e.nextTransferAt, e.transferShift = 0, 0
+	}
+	if e.isTooSlowToLead(e.leader) {
+		e.retainedTerm, e.retainedUntil = e.state.term, e.now.Monotonic+slowLeaderRetention
+	}
 	if e.state.term > foundingTerm {
 		e.nextTransferRequestAt = e.now.Monotonic + e.drawTimeout(preferenceDelay)
 		e.followedAt, e.followedOffset = e.now.Monotonic, e.log.getOffset(e.state.commit)
 	}
+}
+
+// shouldReplaceSlowLeader reports whether id, which leads the current term, is slow and is not retained.
+func (e *electionTimer) shouldReplaceSlowLeader(id uint64) bool {
+	return (e.retainedTerm != e.state.term || e.now.Monotonic >= e.retainedUntil) && e.isTooSlowToLead(id)
+}
+
+// isAwaitingSuccessor reports whether this follower ignores id, which leads the current term, because it is slow.
+func (e *electionTimer) isAwaitingSuccessor(id uint64) bool {
+	return e.forgottenTerm == e.state.term && e.now.Monotonic-e.forgottenAt < successorTimeout && e.shouldReplaceSlowLeader(id)
 }
 
 // postponeCampaign lets the election of a new term finish.
@@ -118,13 +147,14 @@ func (r *Replica) tickFollower() {
 
 func (r *Replica) forgetFailedLeader() {
 	if r.leader != raft.None && !r.isLeader() &&
-		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.isTooSlowToLead(r.leader) || r.now.Monotonic-r.election.leaderHeardAt > leaderSilenceTimeout) {
+		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.election.shouldReplaceSlowLeader(r.leader) || r.now.Monotonic-r.election.leaderHeardAt > leaderSilenceTimeout) {
 		r.forgetLeader()
 	}
 }
 
 // forgetLeader ends the lease that makes this follower ignore candidates.
 func (r *Replica) forgetLeader() {
+	r.election.forgottenTerm, r.election.forgottenAt = r.state.term, r.now.Monotonic
 	r.election.campaignAt = r.now.Monotonic + r.election.getCampaignDelay()
 	_ = r.raft.ForgetLeader() // never fails for a follower
 	r.drainReady()

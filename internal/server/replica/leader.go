@@ -16,10 +16,12 @@ const (
 	idleHeartbeatInterval = 5 * time.Second
 	// slowDiskTimeout is how long the leader's disk may delay receipts before the leader hands over.
 	slowDiskTimeout = time.Second
-	// transferTimeout bounds how long proposals wait for a leadership transfer.
-	transferTimeout = 300 * time.Millisecond
-	// transferRetryDelay follows a transfer that timed out.
+	// transferTimeout bounds how long proposals wait for a leadership transfer, and transferRetryDelay follows it. Each
+	// transfer that elects no other leader doubles both, up to maxTransferShift times. Otherwise a link with a longer
+	// round trip would fail every transfer, each at the cost of an election.
+	transferTimeout    = 300 * time.Millisecond
 	transferRetryDelay = time.Second
+	maxTransferShift   = 3
 	// maxLagBytes is how far a replica may trail the commit index and still count as caught up.
 	maxLagBytes = 4 << 20
 )
@@ -32,8 +34,8 @@ type leaderState struct {
 	// throttledAt is since when the leader's disk has delayed receipts without a break, or 0.
 	throttledAt time.Duration
 	// transferee is the target of the transfer in progress, or raft.None.
-	transferee                       uint64
-	transferDeadline, nextTransferAt time.Duration
+	transferee       uint64
+	transferDeadline time.Duration
 	// changeIndex is the index of the last membership change that this leader proposed.
 	changeIndex        uint64
 	hasProposedGenesis bool
@@ -138,7 +140,7 @@ func (l *leaderState) needsHeartbeat() bool {
 func (r *Replica) tickLeader() {
 	l := &r.leadership
 	if l.transferee != raft.None && r.now.Monotonic >= l.transferDeadline {
-		l.transferee, l.nextTransferAt = raft.None, r.now.Monotonic+transferRetryDelay
+		l.transferee = raft.None
 		r.raft.TransferLeader(r.state.id) // aborts the transfer
 	}
 	if r.leadership.isDiskTooSlow(r.disk.getDelay()) || r.getPeer(r.config.Node).DeclinesLeadership {
@@ -238,12 +240,16 @@ func (r *Replica) receiveTransferRequest(from uint64) {
 }
 
 func (r *Replica) transferLeadership(to uint64) {
-	l := &r.leadership
-	if l.transferee != raft.None || r.now.Monotonic < l.nextTransferAt {
+	l, e := &r.leadership, &r.election
+	if l.transferee != raft.None || r.now.Monotonic < e.nextTransferAt {
 		return
 	}
+	if r.now.Monotonic-e.nextTransferAt > transferRetryDelay<<maxTransferShift {
+		e.transferShift = 0
+	}
 	r.config.Logger.Info("transferring leadership", "to", getNode(to), "disk_delay", r.disk.getDelay())
-	l.transferee, l.transferDeadline = to, r.now.Monotonic+transferTimeout
+	l.transferee, l.transferDeadline = to, r.now.Monotonic+transferTimeout<<e.transferShift
+	e.nextTransferAt, e.transferShift = l.transferDeadline+transferRetryDelay<<e.transferShift, min(e.transferShift+1, maxTransferShift)
 	r.raft.TransferLeader(to)
 	r.drainReady()
 }

@@ -53,7 +53,7 @@ func (w *network) sendFrame(sender *process, to replica.NodeID, kind frameKind, 
 			receiver.run(func() { receiver.receiveFrame(from, kind, frame) })
 		}
 	}
-	delay := c.drawDuration(w.delay/2, w.delay)
+	delay := c.drawDuration(w.delay/2, w.delay) + sender.node.linkDelay + c.getNode(to).linkDelay
 	switch draw := c.random.Float64(); {
 	case l.isBlocked:
 		return

@@ -46,6 +46,8 @@ type node struct {
 	isRegistryFrozen bool
 	// egress, ingress and diskWrites limit the node's frames and WAL records.
 	egress, ingress, diskWrites rateLimit
+	// linkDelay is added to each frame that the node sends or receives.
+	linkDelay time.Duration
 }
 
 func excludeNodes(nodes, excluded []*node) []*node {
