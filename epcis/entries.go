@@ -43,3 +43,36 @@ func (document *Document) MapEntries(index int) iter.Seq[LogEntry] {
 		yield(current)
 	}
 }
+
+// EntrySize measures a stored entry as MapEntries does.
+type EntrySize struct {
+	eventCount, sizeBytes int
+	// startsWithWholeEvent is meaningful for an entry of entry.MaxEvents events, whose first payload then lists all their keys.
+	startsWithWholeEvent bool
+}
+
+// MeasureEntry counts each stub of events with the size of the last event that has a payload.
+func MeasureEntry(events []entry.Event) EntrySize {
+	size, stubCount, eventBytes := EntrySize{eventCount: len(events)}, 0, 0
+	for index := range events {
+		if event := &events[index]; event.IsStub() {
+			stubCount++
+		} else {
+			eventBytes = len(event.Type) + len(event.Key) + len(event.Payload) + eventOverheadBytes
+			size.sizeBytes += eventBytes
+		}
+	}
+	size.sizeBytes += stubCount * eventBytes
+	size.startsWithWholeEvent = len(events) > 0 && len(events[0].Payload) > eventBytes+entry.MaxEvents
+	return size
+}
+
+// MayContinueIn reports whether MapEntries can have split one event into an entry of this size and the next one.
+func (size EntrySize) MayContinueIn(next EntrySize) bool {
+	// An event that exceeds an entry starts with its first key alone.
+	if size.eventCount == 1 && next.eventCount == entry.MaxEvents {
+		return !next.startsWithWholeEvent
+	}
+	// Half of the limit allows for stubs and source keys.
+	return size.eventCount == entry.MaxEvents || size.sizeBytes+next.sizeBytes > entry.MaxEntryBytes/2
+}

@@ -41,17 +41,53 @@ func isGeneratedMember(name string, value gjson.Result) bool {
 	return name == objectsHashName || (name == "transformationID" && strings.HasPrefix(value.Str, transformationIDPrefix))
 }
 
-// HashSharedContent returns a hash that is equal for all payloads that MapEvent yields for one
-// event. It reports false if payload is not an EPCIS event.
-func HashSharedContent(payload []byte) (sum uint64, isEvent bool) {
+// SharedContent is what all payloads that MapEvent yields for one event have in common.
+type SharedContent struct {
+	// hash covers every member that narrowing keeps. Unless HasEventID is set, it also covers the objects.
+	hash uint64
+	// transactionsHash covers the business transactions of an event that has those as its keys. It is empty if the payload does not tell.
+	transactionsHash string
+	// HasEventID reports that narrowed copies do not identify the event's objects, so that events which reuse an eventID can be equal.
+	HasEventID bool
+}
+
+// ParseSharedContent reports false if payload is not an EPCIS event.
+func ParseSharedContent(payload []byte) (content SharedContent, isEvent bool) {
 	object, isObject := jsonscan.ParseObject(payload, "Time")
 	if !isObject || jsonscan.GetMemberString(object, "eventTime") == "" || jsonscan.GetMemberString(object, "type") == "" {
-		return 0, false
+		return content, false
 	}
-	for name, value := range object.ForEach {
-		if !isObjectList(name.Str) && name.Str != "bizTransactionList" && !isGeneratedMember(name.Str, value) {
-			sum += hashTexts(0, name.Str, value.Raw)
+	lists := summarizeLists(object)
+	if content.HasEventID = jsonscan.GetMemberString(object, "eventID") != ""; !content.HasEventID {
+		content.hash = lists.objectsHash
+		if lists.hasTransactionKeys {
+			content.transactionsHash = lists.detailsHash
 		}
 	}
-	return sum, true
+	for name, value := range object.ForEach {
+		if !isObjectList(name.Str) && (name.Str != "bizTransactionList" || !lists.hasTransactionKeys) && !isGeneratedMember(name.Str, value) {
+			content.hash += hashTexts(0, name.Str, value.Raw)
+		}
+	}
+	return content, true
+}
+
+// EventSet is a set of EPCIS events. It maps the content of a member to true, and the same without its transactionsHash at least to false.
+type EventSet map[SharedContent]bool
+
+// Add adds the event that has content.
+func (set EventSet) Add(content SharedContent) {
+	set[content] = true
+	if content.transactionsHash = ""; !set[content] {
+		set[content] = false
+	}
+}
+
+// Contains reports whether content can be that of a copy of a member.
+func (set EventSet) Contains(content SharedContent) bool {
+	if _, isPresent := set[content]; isPresent {
+		return true
+	}
+	content.transactionsHash = ""
+	return set[content]
 }

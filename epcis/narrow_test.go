@@ -21,11 +21,11 @@ func TestNarrowedTransformationsShareATransformationID(t *testing.T) {
 	const members = `"type":"TransformationEvent","holder":"x","inputEPCList":["urn:a","urn:b"],"outputEPCList":["urn:c","urn:d"]`
 	events := mapEventMembers(t, members)
 	wholeFacts, _ := ParseFacts(nil, events[0].Payload)
-	wholeHash, _ := HashSharedContent(events[0].Payload)
+	wholeHash, _ := ParseSharedContent(events[0].Payload)
 	expectedID := gjson.GetBytes(events[1].Payload, "transformationID").Str
 	for _, event := range events[1:] {
 		facts, _ := ParseFacts(nil, event.Payload)
-		hash, isEvent := HashSharedContent(event.Payload)
+		hash, isEvent := ParseSharedContent(event.Payload)
 		if id := gjson.GetBytes(event.Payload, "transformationID").Str; id == "" || id != expectedID || facts != wholeFacts || !isEvent || hash != wholeHash {
 			t.Errorf("payload %s: expected transformationID %q, and the facts and content hash of the whole event", event.Payload, expectedID)
 		}
@@ -39,6 +39,41 @@ func TestNarrowedTransformationsShareATransformationID(t *testing.T) {
 	// Outboxes store hashes of this encoding.
 	if expected := `{"eventTime":"2026-03-01T08:00:00Z","type":"TransformationEvent","holder":"x","outputEPCList":["urn:d"]}`; string(events[1].SourcePayload) != expected {
 		t.Errorf("SourcePayload = %s, expected %s", events[1].SourcePayload, expected)
+	}
+}
+
+func TestSharedContentIsEqualOnlyForCopiesOfOneEvent(t *testing.T) {
+	const bill, otherBill = `{"bizTransaction":"urn:bill:1"}`, `{"bizTransaction":"urn:bill:2"}`
+	var events [][]LogEvent
+	for _, members := range []string{
+		`"epcList":["urn:a"]`,
+		`"epcList":["urn:b"]`,
+		`"epcList":["urn:a","urn:b"]`,
+		`"epcList":["urn:c","urn:b"]`,
+		`"epcList":["urn:a","urn:b"],"bizTransactionList":[` + bill + `]`,
+		`"epcList":["urn:a","urn:b"],"bizTransactionList":[` + otherBill + `]`,
+		`"eventID":"urn:id","epcList":["urn:a","urn:b"],"bizTransactionList":[` + bill + `]`,
+		`"eventID":"urn:id","epcList":["urn:a","urn:b"],"bizTransactionList":[` + otherBill + `]`,
+		`"quantityList":[{"epcClass":"urn:a","quantity":1},{"epcClass":"urn:b"}]`,
+		`"quantityList":[{"epcClass":"urn:a","quantity":2},{"epcClass":"urn:b"}]`,
+		`"bizTransactionList":[` + bill + `]`,
+		`"bizTransactionList":[` + otherBill + `]`,
+		`"bizTransactionList":[` + bill + `,` + otherBill + `]`,
+		`"eventID":"urn:id","bizTransactionList":[` + bill + `,` + otherBill + `]`,
+	} {
+		events = append(events, mapEventMembers(t, `"type":"ObjectEvent","action":"OBSERVE",`+members))
+	}
+	for index, copies := range events {
+		first, _ := ParseSharedContent(copies[0].Payload)
+		set := EventSet{}
+		set.Add(first)
+		for otherIndex, otherCopies := range events {
+			for _, other := range otherCopies {
+				if content, _ := ParseSharedContent(other.Payload); set.Contains(content) != (index == otherIndex) {
+					t.Errorf("Contains is %t for %s and %s", index != otherIndex, copies[0].Payload, other.Payload)
+				}
+			}
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -20,20 +21,22 @@ type scanner struct {
 	// matches has the targets with an event, and matchIndexes the index of each.
 	matches      []Match
 	matchIndexes map[entry.Target]int
-	// erasedContent holds the epcis.HashSharedContent of each covered event.
-	erasedContent map[uint64]bool
+	// erasedContent holds the covered EPCIS events.
+	erasedContent epcis.EventSet
 	copies        []Copy
 }
 
 func newScanner(ctx context.Context, logClient *client.Client, shard entry.ShardName) (*scanner, error) {
 	head, err := logClient.GetConfirmedHead(ctx, shard, 0)
-	return &scanner{logClient: logClient, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: map[uint64]bool{}}, err
+	return &scanner{logClient: logClient, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
 }
 
 // scanPositions reads the records at positions, which ascend. A large EPCIS event spans several
 // entries, so it also reads the neighbors of each record with erased content.
 func (s *scanner) scanPositions(ctx context.Context, positions []uint64) error {
 	listed, isQueued := positions, map[uint64]bool{0: true, s.lastPosition + 1: true}
+	// parts has the records with erased content.
+	parts := map[uint64]eventPart{}
 	for len(positions) > 0 {
 		records := s.logClient.StreamRecords(ctx, s.shard, positions)
 		positions = nil
@@ -41,9 +44,20 @@ func (s *scanner) scanPositions(ctx context.Context, positions []uint64) error {
 			if err != nil {
 				return err
 			}
-			if !s.scanRecord(&record) {
+			if record.Rejected != nil || record.Entry == nil {
 				continue
 			}
+			remainingIndexes := s.countCoveredEvents(&record)
+			if len(s.erasedContent) == 0 {
+				continue
+			}
+			part := eventPart{epcis.MeasureEntry(record.Entry.Events), hashFirstPayload(record.Entry.Events)}
+			previous, hasPrevious := parts[record.Position-1]
+			next, hasNext := parts[record.Position+1]
+			if !s.addCopies(&record, remainingIndexes, !isQueued[record.Position] || (hasPrevious && previous.isLinkedTo(part)) || (hasNext && part.isLinkedTo(next))) {
+				continue
+			}
+			parts[record.Position] = part
 			for _, neighbor := range []uint64{record.Position - 1, record.Position + 1} {
 				if _, isListed := slices.BinarySearch(listed, neighbor); !isListed && !isQueued[neighbor] {
 					isQueued[neighbor], positions = true, append(positions, neighbor)
@@ -54,12 +68,26 @@ func (s *scanner) scanPositions(ctx context.Context, positions []uint64) error {
 	return nil
 }
 
-// scanRecord reports whether record has the content of an EPCIS event that is erased.
-func (s *scanner) scanRecord(record *client.Record) (hasErasedContent bool) {
-	if record.Rejected != nil || record.Entry == nil {
-		return false
+// eventPart describes an entry with copies of an EPCIS event.
+type eventPart struct {
+	size             epcis.EntrySize
+	firstPayloadHash [sha256.Size]byte
+}
+
+func hashFirstPayload(events []entry.Event) (sum [sha256.Size]byte) {
+	if len(events) == 0 || events[0].IsStub() {
+		return sum
 	}
-	var remainingIndexes []int
+	return sha256.Sum256(events[0].Payload)
+}
+
+// isLinkedTo reports whether next, which follows p, can continue or repeat the event of p.
+func (p eventPart) isLinkedTo(next eventPart) bool {
+	return p.size.MayContinueIn(next.size) || (p.firstPayloadHash == next.firstPayloadHash && p.firstPayloadHash != [sha256.Size]byte{})
+}
+
+// countCoveredEvents adds the covered events of record to their matches, and returns the indexes of the others.
+func (s *scanner) countCoveredEvents(record *client.Record) (remainingIndexes []int) {
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
 		if match := s.findMatch(entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index}); match != nil {
@@ -68,11 +96,14 @@ func (s *scanner) scanRecord(record *client.Record) (hasErasedContent bool) {
 			remainingIndexes = append(remainingIndexes, index)
 		}
 	}
-	if len(s.erasedContent) == 0 {
-		return false
-	}
+	return remainingIndexes
+}
+
+// addCopies reports whether record has the content of an EPCIS event that is erased. Writers reuse eventIDs
+// by mistake, so an event with one counts only if isLinked: record has a target, or continues or repeats such a record.
+func (s *scanner) addCopies(record *client.Record, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
 	for index, event := range record.Entry.Events {
-		if hash, isEPCIS := epcis.HashSharedContent(event.Payload); isEPCIS && s.erasedContent[hash] {
+		if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS && (isLinked || !content.HasEventID) && s.erasedContent.Contains(content) {
 			hasErasedContent = true
 			if _, remains := slices.BinarySearch(remainingIndexes, index); remains {
 				s.copies = append(s.copies, Copy{string(event.Key), record.Position, index})
@@ -120,7 +151,7 @@ func (s *scanner) countEvent(match *Match, event *entry.Event) {
 		facts, _ := epcis.ParseFacts(event.Key, event.Payload)
 		match.ChangesPacking = facts.Packing != 0 || facts.UnpacksAll
 	}
-	if hash, isEPCIS := epcis.HashSharedContent(event.Payload); isEPCIS {
-		s.erasedContent[hash] = true
+	if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS {
+		s.erasedContent.Add(content)
 	}
 }
