@@ -3,14 +3,23 @@ package simd
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // selectAVX2 selects the kernels that use large tables, until the test ends.
 func selectAVX2(t *testing.T) {
 	requireSupport(t)
 	previous := usesIFMA
-	t.Cleanup(func() { usesIFMA = previous })
-	usesIFMA = false
+	t.Cleanup(func() { setUsesIFMA(previous) })
+	setUsesIFMA(false)
+}
+
+// setUsesIFMA first waits for a build of sharedWideBase, which reads usesIFMA and can outlast the call that started it.
+func setUsesIFMA(value bool) {
+	for sharedWideBase.useCount.Load() >= wideBaseUseCount && sharedWideBase.tables.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	usesIFMA = value
 }
 
 func hasLargeTable(item Item) bool { return sharedCache.findTable(item.PublicKey).large.Load() != nil }
