@@ -10,9 +10,11 @@ const (
 	FeatureLevelInitial FeatureLevel = iota + 1
 	// FeatureLevelRecordedFacts adds ordered splits, country-wide revocations, recovery epochs and canonical keys.
 	FeatureLevelRecordedFacts
+	// FeatureLevelPrunedCreator adds the import of a shard whose creator's grant a checkpoint has pruned.
+	FeatureLevelPrunedCreator
 
 	// LatestFeatureLevel is the highest level that this program supports.
-	LatestFeatureLevel = FeatureLevelRecordedFacts
+	LatestFeatureLevel = FeatureLevelPrunedCreator
 )
 
 // SetFeatureLevel raises the country's feature level.
@@ -32,8 +34,11 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 	return FeatureLevelInitial
 }
 
-// GetFeatureLevel returns the lowest level at which nodes admit the entry's kind and its registry changes.
+// GetFeatureLevel returns the lowest level at which nodes admit the entry.
 func (e *Entry) GetFeatureLevel() FeatureLevel {
+	if e.Kind == KindInherit && e.Inherit.Record != nil && e.Inherit.Record.HasPrunedCreator() {
+		return FeatureLevelPrunedCreator
+	}
 	if e.Kind == KindConfigure {
 		for _, change := range e.Configure.Changes {
 			if changeType := change.appendEncoding(nil)[0]; changeType > changeSetFeatureLevel || createsInheritingPort(change) {

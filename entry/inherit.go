@@ -58,11 +58,21 @@ type InheritedRecord struct {
 	ShardID Hash `json:"shard_id"`
 	Record
 	// RevokedAt is the predecessor's position at which the grant that Record creates was revoked, or 0.
+	// For the genesis, it can also be RevokedAtPruned.
 	RevokedAt uint64 `json:"revoked_at"`
 	// SignerGrant is the port's position of the grant under which Record is signed, and TargetGrant
 	// that of the grant which it rotates. Each is RootGrant if there is no such grant.
 	SignerGrant uint64 `json:"signer_grant"`
 	TargetGrant uint64 `json:"target_grant"`
+}
+
+// RevokedAtPruned is the RevokedAt of a genesis whose creator's grant is no longer in the predecessor's state.
+// No revocation has this position.
+const RevokedAtPruned = GenesisPosition
+
+// HasPrunedCreator reports whether r is a genesis that is inherited only for its root keys.
+func (r *InheritedRecord) HasPrunedCreator() bool {
+	return r.Position == GenesisPosition && r.RevokedAt == RevokedAtPruned
 }
 
 // InheritEnd completes an import, which opens the port.

@@ -20,7 +20,7 @@ func listNamedKeys(names ...string) (keys []entry.PublicKey) {
 
 // buildBackfillLogs checks each rule once, in a country's shard and in a port that inherits from it.
 func buildBackfillLogs(t *testing.T) (log, port *logtest.Log) {
-	log = logtest.NewCountry(t, "nl").CreateShard("nl")
+	log = logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
 	writers := map[string]*logtest.Writer{}
 	for _, name := range []string{"early", "late", "rescued", "broker", "absent's copy", "rescued's copy", "broker's copy", "inherited copy"} {
 		writers[name] = requireGrantVerdict(t, log.Admin, name, name, 2, "")
@@ -109,7 +109,7 @@ func signWithFormerKeys(signer *logtest.Writer, name string, formerNames ...stri
 }
 
 func TestFormerKeyVectorsAreFrozen(t *testing.T) {
-	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	log := logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
 	broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
 	copies := map[string]*logtest.Writer{}
 	var grants []entry.BackfilledGrant

@@ -76,6 +76,8 @@ func (s *InheritanceSource) listParts(predecessor *Verifier) []entry.Inherit {
 		inherited := &entry.InheritedRecord{ShardID: predecessor.shardID, Record: record}
 		if grant := predecessor.authority.GetGrant(record.Position); grant != nil {
 			inherited.RevokedAt = grant.RevokedAt
+		} else if record.Position == entry.GenesisPosition {
+			inherited.RevokedAt = entry.RevokedAtPruned
 		}
 		parts = append(parts, entry.Inherit{Record: inherited})
 	}

@@ -38,10 +38,11 @@ func appendRandomAuthority(t *rapid.T, log *logtest.Log) []*logtest.Writer {
 	for step := range rapid.IntRange(0, 25).Draw(t, "step count") {
 		writer, name := writers[rapid.IntRange(0, len(writers)-1).Draw(t, "writer index")], fmt.Sprint("key-", step)
 		grant, found := log.CopyVerifier().GetGrant(writer.Grant)
-		if !found || !grant.IsLive(log.GetClock()) {
-			continue
+		operations := []string{"rotate roots", "checkpoint", "advance clock"}
+		if found && grant.IsLive(log.GetClock()) {
+			operations = append([]string{"grant", "expiring grant", "rotate", "revoke"}, operations...)
 		}
-		switch operation := rapid.SampledFrom([]string{"grant", "expiring grant", "rotate", "revoke", "rotate roots", "checkpoint", "advance clock"}).Draw(t, "operation"); operation {
+		switch operation := rapid.SampledFrom(operations).Draw(t, "operation"); operation {
 		case "grant", "expiring grant":
 			if operation == "expiring grant" && grant.ExpiresAt == 0 {
 				grant.ExpiresAt = log.GetClock() + time.Hour.Microseconds()
@@ -52,8 +53,11 @@ func appendRandomAuthority(t *rapid.T, log *logtest.Log) []*logtest.Writer {
 		case "rotate":
 			writer.Rotate(writer, logtest.NewSigner(name))
 		case "revoke":
+			// Revoking grant 1 ends all others, so most runs keep it.
 			if writer != log.Admin {
 				log.Admin.Revoke(writer)
+			} else if rapid.IntRange(0, 3).Draw(t, "creator revocation") == 3 {
+				log.Root.Revoke(writer)
 			}
 		case "rotate roots":
 			rotateRoots(log, logtest.NewSigner(name))

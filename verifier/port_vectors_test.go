@@ -24,6 +24,8 @@ type portVectorFile struct {
 	Malformed      []malformedVector     `json:"malformed"`
 	Proofs         []*verifier.ProofFile `json:"proofs"`
 	Histories      []portHistoryVector   `json:"histories"`
+	// PrunedCreatorLogs are the registry, the shard and a port of a country whose grant 1 was pruned before the split.
+	PrunedCreatorLogs []logVector `json:"pruned_creator_logs"`
 }
 
 // refusedImportVector has entries that follow the port's genesis. All but the last are accepted.
@@ -160,10 +162,23 @@ func (f *portFixture) buildMalformedVectors() []malformedVector {
 	}
 }
 
+func buildPrunedCreatorLogs(t *testing.T) []logVector {
+	country, filler := logtest.NewCountryAtLevel(t, entry.FeatureLevelPrunedCreator, "nl").CreateShard("nl"), entry.Entry{Kind: entry.KindEvents}
+	operator := country.Root.Delegate(entry.Grant{Subject: "second operator", Permissions: entry.AllPermissions})
+	country.Root.Revoke(country.Admin)
+	country.AppendCheckpoint()
+	port := country.OpenPort("nl/rtm")
+	port.GetInheritedWriter(operator).Append(filler)
+	requireVerdictCode(t, port.GetInheritedWriter(country.Admin).AppendUnchecked(filler), entry.CodeUnknownGrant)
+	port.AppendCheckpoint()
+	return []logVector{buildLogVector(country.Country.Registry), buildLogVector(country), buildLogVector(port)}
+}
+
 func (f *portFixture) buildVectors() portVectorFile {
 	vectors := portVectorFile{
-		Logs:      []logVector{buildLogVector(f.country.Country.Registry), buildLogVector(f.country), buildLogVector(f.port)},
-		Malformed: f.buildMalformedVectors(), Histories: f.buildHistoryVectors(),
+		PrunedCreatorLogs: buildPrunedCreatorLogs(f.t),
+		Logs:              []logVector{buildLogVector(f.country.Country.Registry), buildLogVector(f.country), buildLogVector(f.port)},
+		Malformed:         f.buildMalformedVectors(), Histories: f.buildHistoryVectors(),
 		// An event, the revocation of an inherited grant, and an inherit entry.
 		Proofs: []*verifier.ProofFile{f.buildProof(f.eventPosition), f.buildProof(f.eventPosition + 1), f.buildProof(f.port.Admin.Grant)},
 	}

@@ -39,7 +39,7 @@ func requireFillerVerdict(t *testing.T, writer *logtest.Writer, expected entry.C
 
 // buildRevocationLogs checks each rule once, in a country's shard and in a port that inherits from it.
 func buildRevocationLogs(t *testing.T) (log, port *logtest.Log) {
-	log = logtest.NewCountry(t, "nl").CreateShard("nl")
+	log = logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
 	broker, stranger := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, ""), requireGrantVerdict(t, log.Admin, "stranger", "stranger", 1, "")
 	stolen, replaced := requireGrantVerdict(t, broker, "stolen", "gate 1", 1, ""), requireGrantVerdict(t, broker, "stolen", "gate 2", 0, "")
 	unrelated, inherited := requireGrantVerdict(t, stranger, "stolen", "gate 3", 0, ""), requireGrantVerdict(t, broker, "inherited", "gate 4", 0, "")

@@ -53,6 +53,8 @@ func describeInherit(content *entry.Entry) string {
 	switch inherit := content.Inherit; {
 	case inherit.Start != nil:
 		return fmt.Sprintf("inherit the grants of the country's checkpoint %d", inherit.Start.Checkpoint.Position)
+	case inherit.Record != nil && inherit.Record.HasPrunedCreator():
+		return "inherit the root keys of the country's genesis, whose creator's grant has ended"
 	case inherit.Record != nil && inherit.Record.RevokedAt != 0:
 		return fmt.Sprintf("inherit the country's position %d, revoked there at %d: %s", inherit.Record.Position, inherit.Record.RevokedAt, describeEntry(content.GetAuthorityEntry()))
 	case inherit.Record != nil:

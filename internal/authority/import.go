@@ -112,6 +112,9 @@ func (i *Import) CheckComplete(checkpoint *entry.Checkpoint) *entry.Error {
 			rotations = rotations[1:]
 		}
 		origin := i.origins[grant.Position]
+		if origin == (recordOrigin{entry.GenesisPosition, entry.RevokedAtPruned}) {
+			continue // Finish removes it like any revoked grant.
+		}
 		original.Position, original.RevokedAt, original.Parent, original.Rotations = origin.position, origin.revokedAt, i.origins[grant.Parent].position, nil
 		for _, position := range rotations {
 			original.Rotations = append(original.Rotations, i.origins[position].position)

@@ -11,7 +11,8 @@ func (s *State) GetFeatureLevel() entry.FeatureLevel {
 	return max(s.featureLevel, entry.FeatureLevelInitial)
 }
 
-// IsUpgraded reports whether an entry after the genesis has raised the feature level.
+// IsUpgraded reports whether an entry after the genesis has raised the feature level from entry.FeatureLevelInitial.
+// Only then can the shards have entries that were admitted at that level.
 func (s *State) IsUpgraded() bool { return s.isUpgraded }
 
 // RequireFeatureLevel returns CodeUnsupportedVersion if the country is below level. operation names what needs it.
@@ -27,6 +28,9 @@ func (s *State) setFeatureLevel(level entry.FeatureLevel) error {
 	if level <= s.GetFeatureLevel() {
 		return fmt.Errorf("feature level %d is not above the current level %d", level, s.GetFeatureLevel())
 	}
-	s.featureLevel, s.isUpgraded = level, s.position > entry.GenesisPosition
+	if s.GetFeatureLevel() == entry.FeatureLevelInitial {
+		s.isUpgraded = s.position > entry.GenesisPosition
+	}
+	s.featureLevel = level
 	return nil
 }

@@ -27,3 +27,16 @@ func TestFeatureLevelOnlyRises(t *testing.T) {
 		t.Errorf("an unknown level has the verdict %v, expected it to be valid and not admitted", err)
 	}
 }
+
+// The backfill ends grants that look like flattened copies, so it must not run in a country that cannot have any.
+func TestLaterLevelsLeaveIsUpgradedUnchanged(t *testing.T) {
+	for _, firstLevel := range []entry.FeatureLevel{entry.FeatureLevelInitial, entry.FeatureLevelRecordedFacts} {
+		country := logtest.NewCountryAtLevel(t, firstLevel, "nl")
+		for level := firstLevel + 1; level <= entry.LatestFeatureLevel; level++ {
+			country.Configure(entry.SetFeatureLevel{Level: level})
+			if actual, expected := country.GetRegistry().IsUpgraded(), firstLevel == entry.FeatureLevelInitial; actual != expected {
+				t.Errorf("IsUpgraded is %t from level %d to %d, expected %t", actual, firstLevel, level, expected)
+			}
+		}
+	}
+}

@@ -21,6 +21,9 @@ import { createGrant, createInitialState, encodeGrantState, pruneGrants, type St
 
 type Start = Extract<Inherit, { part: "start" }>;
 
+/** The `revoked_at` of a genesis whose creator's grant is no longer in the predecessor's state. */
+const REVOKED_AT_PRUNED = 1n;
+
 /** Judges a grant or a rotation against `state` without its signatures and sequence number, and applies it. */
 export type ApplyAction = (state: State, record: DecodedRecord) => void;
 
@@ -106,7 +109,10 @@ export class GrantImport {
   /** Returns the tree of the grants so far, at the predecessor's positions. */
   buildOriginalTree(): Frontier {
     const getOriginalPosition = (position: bigint) => this.origins.get(position)?.position ?? 0n;
-    const leaves = [...this.state.grants.values()].map((grant) => {
+    const isPrunedCreator = (position: bigint) =>
+      getOriginalPosition(position) === 1n && this.origins.get(position)?.revokedAt === REVOKED_AT_PRUNED;
+    const grants = [...this.state.grants.values()].filter(({ position }) => !isPrunedCreator(position));
+    const leaves = grants.map((grant) => {
       const rotations = grant.rotations.slice(grant.position === 0n ? 1 : 0).map(getOriginalPosition);
       return encodeGrantState({
         ...grant,

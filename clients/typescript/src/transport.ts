@@ -18,7 +18,7 @@ const MIN_UPLOAD_BYTES_PER_MS = 4;
 /** A message of 16 MiB in base64, with its JSON framing. */
 const MAX_RESPONSE_SIZE = 24 << 20;
 /** These state the highest feature level that this library supports. */
-const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": "2" };
+const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": "3" };
 
 /** A failure before any byte of the request was sent. */
 export class ConnectionError extends ChainlogError {}

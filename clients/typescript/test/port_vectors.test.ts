@@ -13,16 +13,21 @@ const vectors = JSON.parse(
   readFileSync(new URL("../../../../testdata/port_vectors.json", import.meta.url), "utf8"),
 ) as {
   logs: [LogVector, LogVector, LogVector];
+  pruned_creator_logs: [LogVector, LogVector, LogVector];
   refused_imports: (Strings<"description" | "verdict"> & { entries: string[] })[];
   malformed: Strings<"description" | "entry">[];
   proofs: { entry: { authority_records?: unknown[] } }[];
   histories: (Strings<"description" | "coverage"> & { event_shards: string[]; file: unknown })[];
 };
 const [registryLog, , portLog] = vectors.logs;
-const trust = new Map([["nl", decodeHex(registryLog.shard_id)]]);
-const registry = verifyRegistry(trust, "nl", {
-  records: registryLog.records.map(decodeRecord),
-  head: registryLog.head,
+const buildTrust = (log: LogVector) => new Map([["nl", decodeHex(log.shard_id)]]);
+const buildRegistry = (log: LogVector) =>
+  verifyRegistry(buildTrust(log), "nl", { records: log.records.map(decodeRecord), head: log.head });
+const trust = buildTrust(registryLog);
+const registry = buildRegistry(registryLog);
+
+test("a port opens after its country's shard has pruned the creator's grant", () => {
+  for (const log of vectors.pruned_creator_logs) checkLog(log, buildRegistry(vectors.pruned_creator_logs[0]));
 });
 
 for (const log of vectors.logs) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -78,7 +79,7 @@ func TestRequiredLevelRefusesOnlyTheRequestsOfOutdatedClients(t *testing.T) {
 		"generic client":          {},
 		"stated earlier level":    {header: "1", isRefused: true},
 		"library without a level": {certificate: newLibraryCertificate(), isRefused: true},
-		"library with a level":    {certificate: newLibraryCertificate(), header: "2"},
+		"library with a level":    {certificate: newLibraryCertificate(), header: strconv.Itoa(int(entry.LatestFeatureLevel))},
 		"level above a byte":      {certificate: newLibraryCertificate(), header: "257"},
 		"level that is no number": {certificate: newLibraryCertificate(), header: "two", isRefused: true},
 	} {

@@ -16,7 +16,11 @@ func (l *Log) CreatePendingPort(name entry.ShardName) *Log {
 // AppendSplit appends the split of port and a checkpoint, and returns what port reads from l.
 func (l *Log) AppendSplit(port *Log) verifier.InheritanceSource {
 	l.t.Helper()
-	position := l.Admin.Append(entry.Entry{Kind: entry.KindSplit, Split: &entry.Split{Port: port.Name, PortID: port.ID}})
+	signer := l.Admin
+	if grant, found := l.CopyVerifier().GetGrant(signer.Grant); !found || !grant.IsLive(l.GetClock()) {
+		signer = l.Root
+	}
+	position := signer.Append(entry.Entry{Kind: entry.KindSplit, Split: &entry.Split{Port: port.Name, PortID: port.ID}})
 	return l.GetInheritanceSource(position, l.AppendCheckpoint())
 }
 

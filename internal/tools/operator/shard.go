@@ -80,6 +80,9 @@ func (o *Operator) planCreation(ctx context.Context, state *registry.State, name
 		if err := state.RequireFeatureLevel(entry.KindSplit.GetFeatureLevel(), "opening a port"); err != nil {
 			return nil, err
 		}
+		if err := o.checkCreatorIsInheritable(ctx, state); err != nil {
+			return nil, err
+		}
 	}
 	genesis, err := o.buildGenesis(ctx, name, countryShard.ID)
 	changes := []entry.Change{entry.CreateShard{Genesis: genesis, Nodes: provision.ListNodeNumbers(members)}}
@@ -88,6 +91,28 @@ func (o *Operator) planCreation(ctx context.Context, state *registry.State, name
 	}
 	plan, err := o.Client.PlanSplit(ctx, name, entry.ComputeShardID(genesis))
 	return append(changes, plan), err
+}
+
+// checkCreatorIsInheritable fails if the country's feature level may not admit a new port's import of the country's grant 1.
+// A checkpoint can prune a grant that has ended before the import starts, so the grant must be live.
+func (o *Operator) checkCreatorIsInheritable(ctx context.Context, state *registry.State) error {
+	levelErr := state.RequireFeatureLevel(entry.FeatureLevelPrunedCreator, fmt.Sprintf("opening a port without a live grant 1 in shard %s", o.Country))
+	if levelErr == nil {
+		return nil
+	}
+	countryShard := entry.ShardName(o.Country)
+	held, err := o.Client.ListGrants(ctx, countryShard, o.Client.GetSigner().GetPublicKey())
+	if err != nil || slices.ContainsFunc(held, func(grant client.HeldGrant) bool { return grant.Position == entry.GenesisPosition }) {
+		return err
+	}
+	countryState, err := o.Client.GetVerifier(ctx, countryShard)
+	if err != nil {
+		return fmt.Errorf("%w; reading that grant failed: %w", levelErr, err)
+	}
+	if creator, found := countryState.GetGrant(entry.GenesisPosition); !found || !creator.IsLive(countryState.GetTimestamp()) {
+		return levelErr
+	}
+	return nil
 }
 
 // waitUntilSplit returns once the predecessor of port, if it has one, has the split, and the port is open.

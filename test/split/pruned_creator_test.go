@@ -1,0 +1,75 @@
+package split
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+var rootKeyNames = []string{"root-1", "root-2"}
+
+// addOperator returns the client of a further operator from the root keys, and the flags with which commands use its key.
+func (f *fixture) addOperator() (operator *client.Client, keyFlags []string) {
+	path := f.getKeyPath("second-operator")
+	f.MustRun("", "key", "generate", path)
+	operator = testutil.Must(f.Client.WithKey(testutil.Must(client.LoadKey(path))))
+	f.t.Cleanup(operator.Close)
+	for _, shard := range []string{"nl", "nl/_registry"} {
+		f.runAsRoots(rootKeyNames, "grant", shard, "--public-key", formatKey(operator), "--subject", "second operator",
+			"--allow", "append,read,grant,configure", "--depth", "3").RequireExitCode(f.t, 0)
+	}
+	return operator, []string{"--key-file", path}
+}
+
+func (f *fixture) revokeCreator() {
+	f.runAsRoots(rootKeyNames, "revoke", "nl", "--grant", "1").RequireExitCode(f.t, 0)
+}
+
+func TestPortOpensAfterTheCreatorsGrantIsPruned(t *testing.T) {
+	f := startFixture(t, singleNode)
+	operator, keyFlags := f.addOperator()
+	writer := f.openWriter(f.addKey(operator, "scanner", 0))
+	f.revokeCreator()
+	testutil.Must(operator.CreateCheckpoint(harness.NewContext(t), country))
+	f.MustRun("", append(keyFlags, "shard", "create", "NLAMS")...)
+	f.requireSavedIn(port, writer)
+	f.Run(harness.FormatEvents("drum", 1), "append", "NLAMS").RequireExitCode(t, 3)
+	f.MustRun("", append(keyFlags, "audit", "nl/*")...)
+	f.MustRun("", append(keyFlags, "prove", "NLAMS", "--key", "box", "--output", f.getKeyPath("history"))...)
+}
+
+func TestPortOpensAtFeatureLevel2OnlyWhileTheCreatorsGrantIsLive(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
+	operator, keyFlags := f.addOperator()
+	writer := f.openWriter(f.addKey(operator, "scanner", 0))
+	f.MustRun("", append(keyFlags, "shard", "create", "NLRTM")...)
+	f.revokeCreator()
+	for range 2 { // The second attempt follows the pruning.
+		if result := f.Run("", append(keyFlags, "shard", "create", "NLAMS")...); result.ExitCode == 0 || !strings.Contains(result.Stderr, "upgrade finalize") {
+			t.Fatalf("expected a refusal that names upgrade finalize: %s", result)
+		}
+		testutil.Must(operator.CreateCheckpoint(harness.NewContext(t), country))
+	}
+	f.requireSavedIn(country, writer)
+}
+
+func TestPendingPortWithAPrunedCreatorOpensAtUpgradeFinalize(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
+	operator, keyFlags := f.addOperator()
+	writer := f.openWriter(f.addKey(operator, "scanner", 0))
+	creation, _ := f.planPort(f.Nodes...)
+	plan := testutil.Must(operator.PlanSplit(harness.NewContext(t), port, entry.ComputeShardID(creation.Genesis)))
+	f.revokeCreator()
+	testutil.Must(operator.CreateCheckpoint(harness.NewContext(t), country))
+	f.configureRegistry(creation, plan)
+	harness.WaitUntil(t, "status names the feature level of the import", func() bool {
+		return strings.Contains(f.Run("", append(keyFlags, "status")...).Stdout, "inherit needs feature level 3")
+	})
+	f.MustRun("", append(keyFlags, "upgrade", "finalize", "nl")...)
+	f.requireSavedIn(port, writer)
+}
