@@ -26,9 +26,9 @@ func reduceDays(t *testing.T, days [][]string) *Merger {
 			}
 		}
 	}
-	merger := &Merger{followsQuantities: true}
+	merger := &Merger{FollowsQuantities: true}
 	for key, state := range states {
-		testutil.RequireNoError(t, merger.AddRows(StoredRows{viewtest.Shard, []StoredRow{{Key: key, State: state}}}))
+		testutil.RequireNoError(t, merger.AddRows(StoredRows{Shard: viewtest.Shard, Rows: []StoredRow{{Key: key, State: state}}}))
 	}
 	return merger
 }

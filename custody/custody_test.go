@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/view"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
@@ -106,9 +107,9 @@ func TestPlainEventsSetHolderAndCustomsHold(t *testing.T) {
 	c.Append("other", "loaded", `{"holder":"carrier"}`)
 	c.Append("box", "customs_hold", `{}`)
 	position := c.Append("box", "anything", "\xff not JSON")
-	getLogTime := func(position int64) time.Time { return convertTime(logtest.StartTimestamp + 1000*(position-1)) }
+	getLogTime := func(position int64) time.Time { return rules.ConvertTime(logtest.StartTimestamp + 1000*(position-1)) }
 	expected := Shipment{
-		Shard: viewtest.Shard, Rows: []RowAddress{{viewtest.Shard, "box"}},
+		Shard: viewtest.Shard, Rows: []RowAddress{{Shard: viewtest.Shard, Key: "box"}},
 		Key: "box", Holder: "carrier", HolderTime: getLogTime(3), IsOnCustomsHold: true,
 		Holds: []Hold{{
 			Key: "box", Shard: viewtest.Shard, Position: 5, Time: getLogTime(5), Grant: 2, Subject: viewtest.DefaultSubject,

@@ -157,7 +157,7 @@ func TestStoredCorrectionInAnyShardMakesTheHolderUnknown(t *testing.T) {
 	events := []string{formatReceipt(`"epcList":["a","b"]`, "seller"), abc, abc + errorDeclaration, formatTransactions("a", "b")}
 	for _, keepsAllFacts := range []bool{false, true} {
 		for shardMask := range 1 << len(events) {
-			reducers := [2]historyReducer{{keepsAllFacts: keepsAllFacts}, {keepsAllFacts: keepsAllFacts}}
+			reducers := [2]*viewHistoryReducer{newHistoryReducer(keepsAllFacts), newHistoryReducer(keepsAllFacts)}
 			for index, expected := range []string{"seller", "buyer", "seller", ""} {
 				event := slices.Collect(c.mapEPCIS(1, events[index]))[1]
 				reducers[shardMask>>index&1].AddEvent(&view.Event{
@@ -165,7 +165,7 @@ func TestStoredCorrectionInAnyShardMakesTheHolderUnknown(t *testing.T) {
 				})
 				var merger Merger
 				for shardIndex, shard := range []entry.ShardName{"nl", "de"} {
-					testutil.RequireNoError(t, merger.AddRows(StoredRows{shard, []StoredRow{{Key: "b", State: reducers[shardIndex].encodeState()}}}))
+					testutil.RequireNoError(t, merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: "b", State: reducers[shardIndex].EncodeState()}}}))
 				}
 				if holder := merger.GetShipment("b").Holder; holder != expected {
 					t.Errorf("the holder is %q after event %d with shardMask %04b and keepsAllFacts %t, expected %q", holder, index, shardMask, keepsAllFacts, expected)

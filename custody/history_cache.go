@@ -72,13 +72,13 @@ func cacheHistoriesForRetry(v *view.View, shard entry.ShardName, spellings []str
 	v.StartTask("custody.histories/"+string(shard), func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, backgroundReadTimeout)
 		defer cancel()
-		reducers, err := view.ReadHistories(ctx, v, shard, spellings, position, func() *historyReducer { return &historyReducer{keepsAllFacts: true} })
+		reducers, err := view.ReadHistories(ctx, v, shard, spellings, position, func() *viewHistoryReducer { return newHistoryReducer(true) })
 		if err != nil {
 			// The retry gets the error from its own read.
 			return
 		}
 		for spelling, reducer := range reducers {
-			misses[spelling].addState(reducer.encodeState())
+			misses[spelling].addState(reducer.EncodeState())
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -22,7 +23,7 @@ type completeShipment struct {
 	key       string
 	keyHashes []entry.KeyHash
 	// facts are those of all its events, under all spellings.
-	facts factList
+	facts rules.FactList
 }
 
 // historyIndex supplements an index with the shipments that have had a row expire, and that either
@@ -115,7 +116,7 @@ func (h *historyIndex) recordChange(keyHash entry.KeyHash, needsCheck bool) {
 }
 
 // recordRemoval handles a row that had facts, and has expired or lost all events to erasure.
-func (h *historyIndex) recordRemoval(change view.Change, normalizedKey string, facts factList) {
+func (h *historyIndex) recordRemoval(change view.Change, normalizedKey string, facts rules.FactList) {
 	h.recordConcurrentChange(change.KeyHash, true)
 	delete(h.dirty, change.KeyHash)
 	if normalizedKey != string(change.Key) || h.shipments[change.KeyHash] != nil {
@@ -139,24 +140,24 @@ func (h *historyIndex) recordErasure(keyHash entry.KeyHash) string {
 
 // markRelatives marks the aliases and children of key, whose refresh reads it again, and its parents
 // in the index, which may have lost their last child.
-func (h *historyIndex) markRelatives(key string, facts factList) {
+func (h *historyIndex) markRelatives(key string, facts rules.FactList) {
 	for _, keyHash := range h.index.appendListed(h.index.appendListed(nil, nil, aliasPrefix+key), h, parentPrefix+key) {
 		h.markDirty(keyHash)
 	}
-	for f := range facts.visitFacts {
-		if !f.startsLink() {
+	for f := range facts.VisitFacts {
+		if !f.StartsLink() {
 			continue
 		}
-		if parent := h.findShipment(string(f.getValue())); parent != nil {
+		if parent := h.findShipment(string(f.GetValue())); parent != nil {
 			h.markDirty(parent.keyHashes[0])
 		}
 	}
 }
 
 // addShipment adds the merged rows of a normalized key that the index does not have.
-func (h *historyIndex) addShipment(key string, merged *mergedRow) {
-	shipment := &completeShipment{key: key, keyHashes: []entry.KeyHash{h.hashKey(key)}, facts: bytes.Clone(merged.facts)}
-	for _, address := range merged.addresses {
+func (h *historyIndex) addShipment(key string, merged *rules.MergedRow) {
+	shipment := &completeShipment{key: key, keyHashes: []entry.KeyHash{h.hashKey(key)}, facts: bytes.Clone(merged.Facts)}
+	for _, address := range merged.Addresses {
 		if address.Key != key {
 			shipment.keyHashes = append(shipment.keyHashes, h.hashKey(address.Key))
 		}
@@ -175,17 +176,17 @@ func (h *historyIndex) removeShipment(shipment *completeShipment) {
 }
 
 func (s *completeShipment) visitTerms(visit func(term []byte, keyHash entry.KeyHash)) {
-	if s.facts.hasEvictedLink() {
+	if s.facts.HasEvictedLink() {
 		visit([]byte(anyHolderTerm), s.keyHashes[0])
 	}
-	for f := range s.facts.visitFacts {
+	for f := range s.facts.VisitFacts {
 		switch {
-		case f.startsLink():
-			visit(slices.Concat([]byte(parentPrefix), f.getValue()), s.keyHashes[0])
-		case f.getKind() == handOver:
-			visit(slices.Concat([]byte(holderPrefix), f.getValue()), s.keyHashes[0])
-		case f.getKind() == evictedHolders:
-			for bucket := range f.listHolderBuckets() {
+		case f.StartsLink():
+			visit(slices.Concat([]byte(parentPrefix), f.GetValue()), s.keyHashes[0])
+		case f.GetKind() == rules.HandOver:
+			visit(slices.Concat([]byte(holderPrefix), f.GetValue()), s.keyHashes[0])
+		case f.GetKind() == rules.EvictedHolders:
+			for bucket := range f.ListHolderBuckets() {
 				visit(slices.Concat([]byte(evictedHolderPrefix), bucket), s.keyHashes[0])
 			}
 		}

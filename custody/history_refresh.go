@@ -243,12 +243,12 @@ func (h *historyIndex) storeBatch(batch *historyBatch, changes map[entry.KeyHash
 			delete(h.dirty, keyHash)
 		}
 	}
-	for key, merged := range batch.merger.shipments {
+	for key, merged := range batch.merger.Shipments {
 		if previous := h.findShipment(key); previous != nil {
 			h.removeShipment(previous)
 		}
 		// The expiry of an alias without a key could not mark its shipment as dirty.
-		if slices.ContainsFunc(merged.addresses, func(address RowAddress) bool {
+		if slices.ContainsFunc(merged.Addresses, func(address RowAddress) bool {
 			return batch.rows.expiredSpellings[address.Key] || address.Key != key && len(batch.rows.rows[address.Key].Key) == 0
 		}) {
 			h.addShipment(key, merged)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -271,14 +272,14 @@ func (s *holdingsScan) listPendingRows(reader *view.Reader) []entry.KeyHash {
 
 // listPossibleHolderTerms returns the terms of the rows that have had a hand-over to party, or that may have dropped one or a link.
 func listPossibleHolderTerms(party string) []string {
-	return []string{holderPrefix + party, formerHolderPrefix + party, evictedHolderPrefix + string(computeHolderBucket([]byte(party))), anyHolderTerm, withdrawalTerm}
+	return []string{holderPrefix + party, formerHolderPrefix + party, evictedHolderPrefix + string(rules.ComputeHolderBucket([]byte(party))), anyHolderTerm, withdrawalTerm}
 }
 
 func (s *holdingsScan) startPage() {
 	s.linkedRows, s.requiredRows = map[entry.KeyHash]struct{}{}, nil
 	s.pending = s.index.appendListed(nil, s.history, holderPrefix+s.party)
 	s.pending = s.index.appendListed(s.pending, s.history, anyHolderTerm)
-	s.pending = s.index.appendListed(s.pending, s.history, evictedHolderPrefix+string(computeHolderBucket([]byte(s.party))))
+	s.pending = s.index.appendListed(s.pending, s.history, evictedHolderPrefix+string(rules.ComputeHolderBucket([]byte(s.party))))
 	if s.listsCandidates || s.index.aliasCount != 0 {
 		s.pending = s.index.appendListed(s.pending, nil, formerHolderPrefix+s.party)
 	}
@@ -346,14 +347,14 @@ func (s *holdingsScan) appendChildren(stack []entry.KeyHash, key string, expande
 
 // updatePage adds or removes the shipment of a normalized key. It reads row only if key has no alias.
 func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row view.Row) {
-	var shipment *state
+	var shipment *rules.State
 	key := normalizedKey
 	if s.index.aliasCount != 0 {
 		if merged := rows.mergeAliases(key); merged != nil {
-			for _, address := range merged.addresses {
+			for _, address := range merged.Addresses {
 				delete(s.holderTimes, address.Key)
 			}
-			key, shipment = merged.addresses[0].Key, &merged.state
+			key, shipment = merged.Addresses[0].Key, &merged.State
 		}
 	}
 	// The spelling of the last event can change between two pages, so a candidate is paged by its normalized key.
@@ -367,7 +368,7 @@ func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row vie
 }
 
 // updateKey adds or removes key, a spelling of normalizedKey. It reads row only if shipment is nil.
-func (s *holdingsScan) updateKey(rows *shardRows, key, normalizedKey string, shipment *state, row view.Row) {
+func (s *holdingsScan) updateKey(rows *shardRows, key, normalizedKey string, shipment *rules.State, row view.Row) {
 	if key <= s.afterKey || s.endKey != "" && key >= s.endKey {
 		return
 	}
@@ -375,47 +376,47 @@ func (s *holdingsScan) updateKey(rows *shardRows, key, normalizedKey string, shi
 		shipment = rows.decodeRow(row)
 	}
 	if complete := s.history.findShipment(normalizedKey); complete != nil {
-		shipment.facts = complete.facts
+		shipment.Facts = complete.facts
 	}
-	if shipment.facts.hasParent() {
+	if shipment.Facts.HasParent() {
 		rows.addLinkedRow(normalizedKey)
 	}
 	latest, needsHistory := s.findPossession(rows, normalizedKey, shipment)
 	if _, isChanged := s.changed[normalizedKey]; needsHistory && !isChanged {
 		s.changed[normalizedKey] = false
 	}
-	mayBeHeld := len(latest.holder) != 0 && string(latest.holder) == s.party || s.changed[normalizedKey] || needsHistory
+	mayBeHeld := len(latest.Holder) != 0 && string(latest.Holder) == s.party || s.changed[normalizedKey] || needsHistory
 	// Another shard may have the row of a candidate.
-	if mayBeHeld && (shipment.eventCount != 0 || s.listsCandidates) {
-		s.holderTimes[key] = latest.order.time
+	if mayBeHeld && (shipment.EventCount != 0 || s.listsCandidates) {
+		s.holderTimes[key] = latest.Order.Time
 	} else {
 		delete(s.holderTimes, key)
 	}
 }
 
-func (s *holdingsScan) findPossession(rows *shardRows, key string, shipment *state) (latest possession, needsHistory bool) {
+func (s *holdingsScan) findPossession(rows *shardRows, key string, shipment *rules.State) (latest rules.Possession, needsHistory bool) {
 	if !s.listsCandidates {
-		r := resolver{rows: rows}
-		latest = r.findPossession(key, shipment)
-		return latest, len(r.incompleteKeys) != 0
+		r := rules.Resolver{Rows: rows}
+		latest = r.FindPossession(key, shipment)
+		return latest, len(r.IncompleteKeys) != 0
 	}
-	for f := range shipment.facts.listFacts(handOver) {
-		if string(f.getValue()) == s.party {
-			return possession{f.getValue(), f.getOrder()}, false
+	for f := range shipment.Facts.ListFacts(rules.HandOver) {
+		if string(f.GetValue()) == s.party {
+			return rules.Possession{Holder: f.GetValue(), Order: f.GetOrder()}, false
 		}
 	}
-	for f := range shipment.facts.listFacts(withdrawal) {
-		if s.isLaterCandidatePage() && f.getOrder().getPosition() > s.firstPagePosition {
-			return possession{}, true
+	for f := range shipment.Facts.ListFacts(rules.Withdrawal) {
+		if s.isLaterCandidatePage() && f.GetOrder().GetPosition() > s.firstPagePosition {
+			return rules.Possession{}, true
 		}
 	}
 	// The history index may have lacked an expired parent during that parent's page.
-	for f := range shipment.facts.visitFacts {
-		if s.isLaterCandidatePage() && f.startsLink() && s.history.findShipment(string(f.getValue())) != nil {
-			return possession{}, true
+	for f := range shipment.Facts.VisitFacts {
+		if s.isLaterCandidatePage() && f.StartsLink() && s.history.findShipment(string(f.GetValue())) != nil {
+			return rules.Possession{}, true
 		}
 	}
-	return possession{}, shipment.facts.getEvictedKinds() != 0
+	return rules.Possession{}, shipment.Facts.GetEvictedKinds() != 0
 }
 
 // truncatePage keeps the maxCount smallest keys, and returns them in ascending order. Keys that
@@ -441,7 +442,7 @@ func (s *holdingsScan) buildPage(position uint64) Holdings {
 	page := Holdings{Position: position, Keys: s.truncatePage()}
 	page.IsTruncated = s.endKey != ""
 	for _, key := range page.Keys {
-		page.HolderTimes = append(page.HolderTimes, convertTime(s.holderTimes[key]))
+		page.HolderTimes = append(page.HolderTimes, rules.ConvertTime(s.holderTimes[key]))
 	}
 	return page
 }

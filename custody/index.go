@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -106,23 +107,23 @@ func (l *termList) hasTerm(term []byte, expectedIndex int) bool {
 	return slices.ContainsFunc(l.terms[start:], isEqual) || slices.ContainsFunc(l.terms[:start], isEqual)
 }
 
-func (l *termList) loadTerms(row *state) {
+func (l *termList) loadTerms(row *rules.State) {
 	l.terms, l.buffer = l.terms[:0], l.buffer[:0]
-	needsHolder, hasEvicted := true, row.facts.getEvictedKinds() != 0
+	needsHolder, hasEvicted := true, row.Facts.GetEvictedKinds() != 0
 	hasWithdrawal := false
-	for f := range row.facts.visitFacts {
-		hasWithdrawal = hasWithdrawal || f.getKind() == withdrawal
+	for f := range row.Facts.VisitFacts {
+		hasWithdrawal = hasWithdrawal || f.GetKind() == rules.Withdrawal
 		switch {
 		// A read at an earlier position needs the children whose packing was withdrawn since.
-		case f.startsLink(), f.getKind() == withdrawal:
-			l.addTerm(parentPrefix, f.getValue())
-		case f.getKind() == handOver && needsHolder:
-			l.addTerm(holderPrefix, f.getValue())
-			needsHolder = row.mayBeParent || hasEvicted || row.facts.hasLooseMatch(f)
-		case f.getKind() == handOver:
-			l.addTerm(formerHolderPrefix, f.getValue())
-		case f.getKind() == evictedHolders:
-			for bucket := range f.listHolderBuckets() {
+		case f.StartsLink(), f.GetKind() == rules.Withdrawal:
+			l.addTerm(parentPrefix, f.GetValue())
+		case f.GetKind() == rules.HandOver && needsHolder:
+			l.addTerm(holderPrefix, f.GetValue())
+			needsHolder = row.MayBeParent || hasEvicted || row.Facts.HasLooseMatch(f)
+		case f.GetKind() == rules.HandOver:
+			l.addTerm(formerHolderPrefix, f.GetValue())
+		case f.GetKind() == rules.EvictedHolders:
+			for bucket := range f.ListHolderBuckets() {
 				l.addTerm(evictedHolderPrefix, bucket)
 			}
 		}
@@ -130,7 +131,7 @@ func (l *termList) loadTerms(row *state) {
 	if hasWithdrawal {
 		l.addTerm("", []byte(withdrawalTerm))
 	}
-	if hasEvicted && row.facts.hasEvictedLink() {
+	if hasEvicted && row.Facts.HasEvictedLink() {
 		l.addTerm("", []byte(anyHolderTerm))
 	}
 }
@@ -169,19 +170,19 @@ func (i *index) OnChange(change view.Change) {
 		i.joins.recordCreation(change.KeyHash)
 	}
 	// reduceEvent wrote the states, so they decode.
-	oldState, _ := decodeState(change.OldState)
-	newState, _ := decodeState(change.NewState)
+	oldState, _ := rules.DecodeState(change.OldState)
+	newState, _ := rules.DecodeState(change.NewState)
 	// A row whose events are all erased has no key.
-	hadKey, hasKey, history := oldState.eventCount != 0, newState.eventCount != 0, i.history.Load()
-	if !hadKey && len(oldState.holds) != 0 {
+	hadKey, hasKey, history := oldState.EventCount != 0, newState.EventCount != 0, i.history.Load()
+	if !hadKey && len(oldState.Holds) != 0 {
 		i.keylessHoldCount--
 	}
-	if !hasKey && len(newState.holds) != 0 {
+	if !hasKey && len(newState.Holds) != 0 {
 		i.keylessHoldCount++
 	}
 	// A full list can drop a fact at once that counts after a withdrawal in an expired row.
-	mayDropFact := history != nil && history.shipments[change.KeyHash] != nil && newState.facts.getEvictedKinds() != 0
-	if hadKey == hasKey && oldState.mayBeParent == newState.mayBeParent && bytes.Equal(oldState.facts, newState.facts) && !mayDropFact {
+	mayDropFact := history != nil && history.shipments[change.KeyHash] != nil && newState.Facts.GetEvictedKinds() != 0
+	if hadKey == hasKey && oldState.MayBeParent == newState.MayBeParent && bytes.Equal(oldState.Facts, newState.Facts) && !mayDropFact {
 		return
 	}
 	var normalizedKey string
@@ -192,7 +193,7 @@ func (i *index) OnChange(change view.Change) {
 			if i.keyRestoredAt == nil {
 				i.keyRestoredAt = map[entry.KeyHash]uint64{}
 			}
-			i.keyRestoredAt[change.KeyHash] = newState.lastPosition
+			i.keyRestoredAt[change.KeyHash] = newState.LastPosition
 		}
 	}
 	i.notifyScans(change.Key, hadKey && !hasKey)
@@ -201,22 +202,22 @@ func (i *index) OnChange(change view.Change) {
 	}
 	addsParent := i.updateTerms(change.KeyHash, &oldState, &newState)
 	if hadKey != hasKey || addsParent {
-		i.joins.recordChange(change.Key, hadKey && !hasKey, oldState.facts)
+		i.joins.recordChange(change.Key, hadKey && !hasKey, oldState.Facts)
 	}
 	switch {
 	case history == nil:
 		return
 	case hadKey && !hasKey:
-		history.recordRemoval(change, normalizedKey, oldState.facts)
+		history.recordRemoval(change, normalizedKey, oldState.Facts)
 	case hasKey && (len(change.OldState) != 0 || change.FirstPosition <= history.checkedPosition):
-		history.recordChange(change.KeyHash, addsParent || !hadKey || addsWithdrawnParent(oldState.facts, newState.facts))
+		history.recordChange(change.KeyHash, addsParent || !hadKey || addsWithdrawnParent(oldState.Facts, newState.Facts))
 	}
 	if len(history.dirty)+len(history.concurrentChanges) > maxDirtyCount {
 		i.history.Store(nil)
 	}
 }
 
-func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *state) (addsParent bool) {
+func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *rules.State) (addsParent bool) {
 	i.oldTerms.loadTerms(oldState)
 	i.newTerms.loadTerms(newState)
 	for termIndex, term := range i.oldTerms.terms {
@@ -234,18 +235,9 @@ func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *state) (a
 }
 
 // addsWithdrawnParent reports whether newFacts link to a parent that oldFacts name only in a withdrawal, which has the same term.
-func addsWithdrawnParent(oldFacts, newFacts factList) bool {
-	for f := range oldFacts.listFacts(withdrawal) {
-		if newFacts.hasLinkTo(f.getValue()) && !oldFacts.hasLinkTo(f.getValue()) {
-			return true
-		}
-	}
-	return false
-}
-
-func (l factList) hasLinkTo(parent []byte) bool {
-	for f := range l.visitFacts {
-		if f.startsLink() && bytes.Equal(f.getValue(), parent) {
+func addsWithdrawnParent(oldFacts, newFacts rules.FactList) bool {
+	for f := range oldFacts.ListFacts(rules.Withdrawal) {
+		if newFacts.HasLinkTo(f.GetValue()) && !oldFacts.HasLinkTo(f.GetValue()) {
 			return true
 		}
 	}

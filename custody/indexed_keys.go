@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -41,12 +42,12 @@ func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, a
 			return
 		}
 		page.Keys, isListed[key], byteCount = append(page.Keys, key), true, byteCount+len(key)
-		for f := range rows.getState(key).facts.visitFacts {
-			switch isLater := f.getOrder().getPosition() > maxPosition; {
-			case f.startsLink() && !isLater:
-				addKey(rows, string(f.getValue()))
-			case f.getKind() == withdrawal && isLater && len(f.getValue()) != 0:
-				page.CandidateKeys, byteCount = append(page.CandidateKeys, string(f.getValue())), byteCount+len(f.getValue())
+		for f := range rows.GetState(key).Facts.VisitFacts {
+			switch isLater := f.GetOrder().GetPosition() > maxPosition; {
+			case f.StartsLink() && !isLater:
+				addKey(rows, string(f.GetValue()))
+			case f.GetKind() == rules.Withdrawal && isLater && len(f.GetValue()) != 0:
+				page.CandidateKeys, byteCount = append(page.CandidateKeys, string(f.GetValue())), byteCount+len(f.GetValue())
 			}
 		}
 	}

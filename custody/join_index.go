@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -105,7 +106,7 @@ func (m *joinMember) removeAbsence(keyHash entry.KeyHash, isErased bool) {
 }
 
 // recordChange handles a row that has gained its key or a parent, or with isRemoval has lost its key and oldFacts.
-func (l *joinMemberships) recordChange(spelling []byte, isRemoval bool, oldFacts factList) {
+func (l *joinMemberships) recordChange(spelling []byte, isRemoval bool, oldFacts rules.FactList) {
 	var overflowed []*joinIndex
 	l.visitLocked(func(m *joinMember) {
 		key := epcis.NormalizeIdentifier(string(spelling))
@@ -136,7 +137,7 @@ func (l *joinMemberships) recordErasure(keyHash entry.KeyHash) {
 }
 
 // recordLostFacts handles facts of key that no index has until the next refresh.
-func (j *joinIndex) recordLostFacts(key string, facts factList) {
+func (j *joinIndex) recordLostFacts(key string, facts rules.FactList) {
 	j.markParents(facts)
 	for _, traversal := range j.traversals {
 		if len(facts) != 0 {
@@ -146,22 +147,12 @@ func (j *joinIndex) recordLostFacts(key string, facts factList) {
 }
 
 // markParents marks the parents in facts, which may have lost their last child.
-func (j *joinIndex) markParents(facts factList) {
-	for _, parent := range facts.listParents() {
+func (j *joinIndex) markParents(facts rules.FactList) {
+	for _, parent := range facts.ListParents() {
 		if _, found := j.uncheckedKeys[parent]; !found {
 			j.uncheckedKeys[parent] = false
 		}
 	}
-}
-
-// listParents includes those of withdrawn packings, which a read at an earlier position needs.
-func (l factList) listParents() (parents []string) {
-	for f := range l.visitFacts {
-		if f.startsLink() || f.getKind() == withdrawal && len(f.getValue()) != 0 {
-			parents = append(parents, string(f.getValue()))
-		}
-	}
-	return parents
 }
 
 // addShipment takes a shipment whose keyHashes are its hashKey and then those of its rows.
@@ -183,9 +174,9 @@ func (j *joinIndex) removeShipment(shipment *completeShipment) {
 
 func visitJoinTerms(shipment *completeShipment, visit func(term []byte, keyHash entry.KeyHash)) {
 	shipment.visitTerms(visit)
-	for f := range shipment.facts.listFacts(withdrawal) {
-		if visit([]byte(withdrawalTerm), shipment.keyHashes[0]); len(f.getValue()) != 0 {
-			visit(slices.Concat([]byte(parentPrefix), f.getValue()), shipment.keyHashes[0])
+	for f := range shipment.facts.ListFacts(rules.Withdrawal) {
+		if visit([]byte(withdrawalTerm), shipment.keyHashes[0]); len(f.GetValue()) != 0 {
+			visit(slices.Concat([]byte(parentPrefix), f.GetValue()), shipment.keyHashes[0])
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -246,7 +247,7 @@ func (j *joinIndex) loadKeys(ctx context.Context, minPositions view.Positions, k
 				return nil, err
 			}
 			for _, key := range keys {
-				parents = append(parents, member.addRows(results[key], key, rows).listParents()...)
+				parents = append(parents, member.addRows(results[key], key, rows).ListParents()...)
 			}
 		}
 		keys = parents
@@ -254,14 +255,14 @@ func (j *joinIndex) loadKeys(ctx context.Context, minPositions view.Positions, k
 }
 
 // addRows adds to checked what rows has of key, and returns those facts.
-func (m *joinMember) addRows(checked *checkedKey, key string, rows *rowSet) (facts factList) {
+func (m *joinMember) addRows(checked *checkedKey, key string, rows *rowSet) (facts rules.FactList) {
 	var keyHashes []entry.KeyHash
 	hasExpiredRow := false
 	for _, spelling := range rows.spellings[key] {
 		if encoded := rows.rows[spelling].State; len(encoded) != 0 {
 			// reduceEvent wrote the state, so it decodes.
-			decoded, _ := decodeState(encoded)
-			facts, keyHashes = append(facts, decoded.facts...), append(keyHashes, m.hashKey(spelling))
+			decoded, _ := rules.DecodeState(encoded)
+			facts, keyHashes = append(facts, decoded.Facts...), append(keyHashes, m.hashKey(spelling))
 			hasExpiredRow = hasExpiredRow || rows.expiredSpellings[spelling]
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -59,9 +60,9 @@ func (s *rowSet) searchKeylessHolds(ctx context.Context, v *view.View, links []s
 		return err
 	}
 	row := s.rows[links[0]]
-	decoded, err := decodeState(row.State)
-	decoded.holds = slices.Concat(decoded.holds, encodeHolds(holds))
-	row.State = append(decoded.appendHeader(nil), decoded.facts...)
+	decoded, err := rules.DecodeState(row.State)
+	decoded.Holds = slices.Concat(decoded.Holds, rules.EncodeHolds(holds))
+	row.State = append(decoded.AppendHeader(nil), decoded.Facts...)
 	s.rows[links[0]], s.isFromHistory = row, true
 	return err
 }
@@ -82,7 +83,7 @@ func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string
 			if change != HoldOpened || !event.IsStub() && (!isUnlisted || bodyLink != link) {
 				continue
 			}
-			hold := Hold{Name: name, Position: record.Position, Time: convertTime(record.Timestamp), Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers}
+			hold := Hold{Name: name, Position: record.Position, Time: rules.ConvertTime(record.Timestamp), Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers}
 			isOpen, err := s.isOpenInKeylessRow(ctx, v, event.KeyHash, &hold)
 			isReferenced := slices.ContainsFunc(references, func(target entry.Target) bool { return target.Position == record.Position && target.Index == index })
 			if isOpen && event.IsStub() && !isReferenced {
@@ -116,13 +117,13 @@ func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string
 // isOpenInKeylessRow reports whether the row of keyHash has no key, and has not released hold. It renames a hold that overflowed.
 func (s *rowSet) isOpenInKeylessRow(ctx context.Context, v *view.View, keyHash entry.KeyHash, hold *Hold) (isOpen bool, _ error) {
 	_, err := v.ReadRows(ctx, view.Positions{s.shard: s.position}, func(reader *view.Reader) error {
-		decoded, err := decodeState(reader.GetByKeyHash(s.shard, keyHash).State)
+		decoded, err := rules.DecodeState(reader.GetByKeyHash(s.shard, keyHash).State)
 		isOpen = false
-		for _, open := range decodeHolds(decoded.holds, "") {
+		for _, open := range rules.DecodeHolds(decoded.Holds, "") {
 			if open.Name == OverflowHoldName && open.Position == hold.Position && !isOpen {
 				hold.Name = open.Name
 			}
-			isOpen = isOpen || open.Name == hold.Name && open.Position <= hold.Position && (decoded.eventCount == 0 || decoded.lastPosition > s.position)
+			isOpen = isOpen || open.Name == hold.Name && open.Position <= hold.Position && (decoded.EventCount == 0 || decoded.LastPosition > s.position)
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -109,7 +110,7 @@ func TestLargestStateFitsAndExcessHoldsStayOpen(t *testing.T) {
 	if applyEvent("scanned", strings.Repeat("x", entry.MaxEntryBytes)); len(encoded) > view.MaxStateSize {
 		t.Errorf("the state has %d bytes, the maximum is %d", len(encoded), view.MaxStateSize)
 	}
-	holds := decodeHolds(testutil.Must(decodeState(encoded)).holds, "k")
+	holds := rules.DecodeHolds(testutil.Must(rules.DecodeState(encoded)).Holds, "k")
 	if len(holds) != MaxHoldCount+1 || holds[MaxHoldCount].Name != OverflowHoldName {
 		t.Errorf("%d holds are open, expected %d and %q", len(holds), MaxHoldCount, OverflowHoldName)
 	}

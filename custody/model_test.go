@@ -217,7 +217,7 @@ func (m *model) listOwnHolds(key string) (holds []Hold) {
 		switch index := slices.IndexFunc(holds, func(hold Hold) bool { return hold.Name == name }); {
 		case d.key != key:
 		case verb == "customs_hold" && index < 0:
-			holds = append(holds, Hold{name, key, viewtest.Shard, d.position, d.logTime, d.grant, d.subject, d.issuers})
+			holds = append(holds, Hold{Name: name, Key: key, Shard: viewtest.Shard, Position: d.position, Time: d.logTime, Grant: d.grant, Subject: d.subject, Issuers: d.issuers})
 		case verb == "customs_release" && index >= 0:
 			holds = slices.Delete(holds, index, index+1)
 		}
@@ -227,7 +227,7 @@ func (m *model) listOwnHolds(key string) (holds []Hold) {
 
 // getShipment leaves ContainerTime and LastPayload zero, and sorts the holds by position.
 func (m *model) getShipment(key string) *Shipment {
-	shipment := &Shipment{Key: key, Shard: viewtest.Shard, Rows: []RowAddress{{viewtest.Shard, key}}, Container: cmp.Or(m.parents[[2]string{key, relationClasses[0]}], m.parents[[2]string{key, relationClasses[1]}])}
+	shipment := &Shipment{Key: key, Shard: viewtest.Shard, Rows: []RowAddress{{Shard: viewtest.Shard, Key: key}}, Container: cmp.Or(m.parents[[2]string{key, relationClasses[0]}], m.parents[[2]string{key, relationClasses[1]}])}
 	hasEventInMemory := false
 	for _, d := range m.deliveries {
 		hasEventInMemory = hasEventInMemory || d.key == key && !d.isExpired && !d.isErased

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
@@ -89,7 +90,7 @@ func TestReadAtAnEarlierPositionCachesNoStateWithoutALaterHold(t *testing.T) {
 		stored, _, _, err = ReadStoredRows(t.Context(), c.View, viewtest.Shard, []string{"box"}, ReadOptions{MinPosition: position, IsExactPosition: true, HasAllFacts: true}, 1)
 		testutil.RequireNoError(t, err)
 	}
-	if _, hasOpenHold := readRetentionFields(stored.Rows[0].State); !hasOpenHold {
+	if hasOpenHold := rules.HasOpenHold(stored.Rows[0].State); !hasOpenHold {
 		t.Errorf("the row at position %d has no hold, expected one", latestPosition)
 	}
 }

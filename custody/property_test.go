@@ -16,6 +16,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -75,7 +76,7 @@ func (m *custodyMachine) drawOccurrence(t *rapid.T) *occurrence {
 		holder:     rapid.SampledFrom(modelParties).Draw(t, "holder"),
 		eventClass: rapid.SampledFrom([]string{"ObjectEvent", ""}).Draw(t, "eventClass"),
 		// Few distinct times give ties, and a positive offset is after the log's time.
-		eventTime: convertTime(logtest.StartTimestamp).Add(time.Duration(rapid.IntRange(-8, 1).Draw(t, "dayOffset")) * day),
+		eventTime: rules.ConvertTime(logtest.StartTimestamp).Add(time.Duration(rapid.IntRange(-8, 1).Draw(t, "dayOffset")) * day),
 	}
 	if m.hasRelations && rapid.IntRange(0, 2).Draw(t, "isRelation") != 0 {
 		o.eventClass, o.parent = rapid.SampledFrom(relationClasses).Draw(t, "relation"), keys[3]
@@ -162,7 +163,7 @@ func (m *custodyMachine) appendEntry(t *rapid.T, deliveries []*delivery) {
 		events = append(events, writer.NewEvent(d.eventType, d.key, string(d.payload)))
 	}
 	template.position = writer.AppendEvents(events...)
-	template.logTime = convertTime(m.Log.GetRecord(template.position).Timestamp)
+	template.logTime = rules.ConvertTime(m.Log.GetRecord(template.position).Timestamp)
 	template.grant, template.subject = writer.Grant, "broker"
 	template.issuers = []entry.Issuer{{Grant: entry.GenesisPosition, Subject: "admin"}, {Grant: entry.RootGrant, Subject: entry.RootSubject}}
 	if broker := m.writers[0]; writer != broker {
@@ -249,7 +250,7 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 		for _, key := range rapid.Permutation(modelKeys).Draw(t, "keys")[:rapid.SampledFrom([]int{0, 4, 2}).Draw(t, "departureCount")] {
 			template, event := delivery{}, epcis.LogEvent{Key: key, Type: "departing"}
 			if rapid.IntRange(0, 3).Draw(t, "isLateUpload") == 3 {
-				template.lateTime = convertTime(logtest.StartTimestamp).Add(-4 * day)
+				template.lateTime = rules.ConvertTime(logtest.StartTimestamp).Add(-4 * day)
 				event.Payload = testutil.Must(json.Marshal(map[string]any{"eventTime": template.lateTime}))
 			}
 			m.appendDeliveries(t, template, event)
@@ -260,7 +261,7 @@ func (m *custodyMachine) appendSnapshot(t *rapid.T) {
 	m.earlierShipments = nil
 	reference := buildModel(m.deliveries)
 	for _, key := range modelKeys {
-		isPastRetention := reference.isPastRetention(key, convertTime(m.Log.GetClock()))
+		isPastRetention := reference.isPastRetention(key, rules.ConvertTime(m.Log.GetClock()))
 		for _, d := range slices.Backward(m.deliveries) {
 			if d.key == key {
 				d.isPastRetention = d.isPastRetention || isPastRetention
@@ -368,29 +369,29 @@ func (m *custodyMachine) compareEarlierPosition(t *rapid.T) {
 
 // compareMergedShards distributes the deliveries over two shards, and checks the holders and containers of a Merger.
 func (m *custodyMachine) compareMergedShards(t *rapid.T) {
-	bounded, complete := map[RowAddress][]byte{}, map[RowAddress]*historyReducer{}
+	bounded, complete := map[RowAddress][]byte{}, map[RowAddress]*viewHistoryReducer{}
 	for _, d := range m.deliveries {
 		d.isExpired, d.isParentErased = false, false
-		address := RowAddress{rapid.SampledFrom([]entry.ShardName{"nl", "de"}).Draw(t, "shard"), d.key}
+		address := RowAddress{Shard: rapid.SampledFrom([]entry.ShardName{"nl", "de"}).Draw(t, "shard"), Key: d.key}
 		event := &view.Event{Type: d.eventType, Key: []byte(d.key), Payload: d.payload, Position: d.position, Index: d.index, Timestamp: d.logTime, IsErased: d.isErased}
 		bounded[address] = testutil.Must(m.definition.Reduce(bounded[address], event))
-		complete[address] = cmp.Or(complete[address], &historyReducer{keepsAllFacts: true})
+		complete[address] = cmp.Or(complete[address], newHistoryReducer(true))
 		complete[address].AddEvent(event)
 	}
 	readRows := func(keys []string, hasAllFacts bool) (rows []StoredRows) {
 		for address, state := range bounded {
 			if hasAllFacts {
-				state = complete[address].encodeState()
+				state = complete[address].EncodeState()
 			}
 			if slices.Contains(keys, address.Key) {
-				rows = append(rows, StoredRows{address.Shard, []StoredRow{{Key: address.Key, State: state}}})
+				rows = append(rows, StoredRows{Shard: address.Shard, Rows: []StoredRow{{Key: address.Key, State: state}}})
 			}
 		}
 		return rows
 	}
 	reference := buildModel(m.deliveries)
 	for _, key := range modelKeys {
-		merger := Merger{followsQuantities: true}
+		merger := Merger{FollowsQuantities: true}
 		var actual *Shipment
 		testutil.RequireNoError(t, merger.LoadKeys([]string{key}, func(keys []string) ([]StoredRows, error) { return readRows(keys, false), nil }))
 		testutil.RequireNoError(t, merger.CompleteAnswers(func() { actual = cmp.Or(merger.GetShipment(key), &Shipment{}) },

@@ -4,39 +4,11 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
-
-// Shipment is the custody of one key. Its times are in UTC.
-type Shipment struct {
-	// Key and Shard are the spelling and the shard of the last event.
-	Key   string
-	Shard entry.ShardName
-	// Rows lists every row that the answer merges, without those of containers.
-	Rows []RowAddress
-	// Holder is empty if it is unknown. HolderTime is the event time of its hand-over, or zero.
-	Holder     string
-	HolderTime time.Time
-	// Holds are the open holds on the shipment and on the containers around it.
-	// IsOnCustomsHold reports that there is one.
-	Holds           []Hold
-	IsOnCustomsHold bool
-	// Container is the key that the shipment is packed into, or else associated with, if any.
-	// ContainerTime is the event time of the latest packing or unpacking, or zero.
-	Container     string
-	ContainerTime time.Time
-
-	// These cover the key's events that are not erased. LastTime is the log's.
-	EventCount   uint64
-	LastPosition uint64
-	LastTime     time.Time
-	LastType     string
-	LastPayload  []byte
-}
 
 // GetShipment returns the custody of key, and the position that the answer reflects. The shipment
 // is nil if the key has no event or its row has expired; the key's history tells which. It waits
@@ -69,12 +41,12 @@ func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName
 	if err != nil || !row.Found {
 		return nil, row.Position, err
 	}
-	merger := &Merger{followsQuantities: true}
-	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil || merger.getState(key).facts.hasParent() {
+	merger := &Merger{FollowsQuantities: true}
+	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil || merger.GetState(key).Facts.HasParent() {
 		return nil, 0, err
 	}
 	shipment := merger.GetShipment(key)
-	if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention); err != nil || mayHaveExpired || len(merger.incompleteKeys) != 0 {
+	if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention); err != nil || mayHaveExpired || len(merger.IncompleteKeys) != 0 {
 		return nil, 0, err
 	}
 	return shipment, row.Position, nil
@@ -135,7 +107,7 @@ func (c completeRows) readRows(ctx context.Context, v *view.View, shard entry.Sh
 		c[key] = rowsByShipment[epcis.NormalizeIdentifier(key)]
 	}
 	for _, key := range keys {
-		results = append(results, StoredRows{shard, c[key]})
+		results = append(results, StoredRows{Shard: shard, Rows: c[key]})
 	}
 	return results, nil
 }
@@ -166,7 +138,7 @@ func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 	for readKeys := slices.Clone(keys); ; {
 		rows, merger := &rowSet{shard: shard, options: options}, new(Merger)
 		err := rows.readFrozen(ctx, v, func(reader *view.Reader) error {
-			*merger = Merger{followsQuantities: options.followsQuantities}
+			*merger = Merger{FollowsQuantities: options.followsQuantities}
 			return merger.LoadKeys(readKeys, func(keys []string) ([]StoredRows, error) {
 				for _, key := range keys {
 					rows.addKey(reader, key)
@@ -179,7 +151,7 @@ func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 		}
 		// An expired row can name a parent that no row in memory does. Then all are read again with it.
 		readCount := len(readKeys)
-		*merger = Merger{followsQuantities: options.followsQuantities}
+		*merger = Merger{FollowsQuantities: options.followsQuantities}
 		err = merger.LoadKeys(keys, func(keys []string) ([]StoredRows, error) {
 			readKeys = append(readKeys, slices.DeleteFunc(slices.Clone(keys), rows.hasKey)...)
 			return []StoredRows{rows.listRows(keys)}, nil

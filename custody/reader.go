@@ -162,7 +162,7 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) 
 	}
 	for keys := []string{key}; ; {
 		r.unpinPositions()
-		merger, levelCount := &Merger{followsQuantities: true}, 0
+		merger, levelCount := &Merger{FollowsQuantities: true}, 0
 		err := merger.LoadKeys(keys, func(levelKeys []string) ([]StoredRows, error) {
 			if levelCount++; levelCount == 1 {
 				return r.readPredecessorsLast(ctx, levelKeys)
@@ -234,7 +234,7 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 	}
 	var open []Hold
 	for _, hold := range shipment.Holds {
-		resolved, isOpen, err := resolveHold(ctx, r.Log, queries, hold, merger.hasAllReleases(hold))
+		resolved, isOpen, err := resolveHold(ctx, r.Log, queries, hold, merger.HasAllReleases(hold))
 		if err != nil {
 			return nil, err
 		}

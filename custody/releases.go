@@ -17,12 +17,6 @@ func ResolveHold(ctx context.Context, logClient *client.Client, bounds map[entry
 	return resolveHold(ctx, logClient, bounds, hold, false)
 }
 
-// hasAllReleases reports whether the loaded rows show that no other spelling has an event in the shard of hold.
-func (m *Merger) hasAllReleases(hold Hold) bool {
-	isOtherSpelling := func(address RowAddress) bool { return address.Shard == hold.Shard && address.Key != hold.Key }
-	return hold.Key == epcis.NormalizeIdentifier(hold.Key) && !epcis.HasUnlistedSpellings(hold.Key) && !slices.ContainsFunc(m.findRow(hold.Key).addresses, isOtherSpelling)
-}
-
 // resolveHold is ResolveHold, given the result of Merger.hasAllReleases.
 func resolveHold(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold, hasAllReleases bool) (resolved Hold, isOpen bool, err error) {
 	cutoffs, err := findPortCutoffs(ctx, logClient, bounds, hold)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -29,7 +30,7 @@ type shardRows struct {
 	// history, if not nil, is locked for reading, and replaces the facts of the shipments that it has.
 	history *historyIndex
 	// parents caches the states of parents.
-	parents map[string]*state
+	parents map[string]*rules.State
 	// linkedRows, if not nil, receives the key hashes of the parents and merged spellings that are read.
 	linkedRows map[entry.KeyHash]struct{}
 	// err is the first error in decoding a state.
@@ -42,40 +43,40 @@ func (r *shardRows) addLinkedRow(key string) {
 	}
 }
 
-func (r *shardRows) decodeRow(row view.Row) *state {
-	decoded, err := decodeState(row.State)
+func (r *shardRows) decodeRow(row view.Row) *rules.State {
+	decoded, err := rules.DecodeState(row.State)
 	r.err = cmp.Or(r.err, err)
 	return &decoded
 }
 
 // mergeAliases returns the merged rows of a normalized key, or nil if it has no alias.
-func (r *shardRows) mergeAliases(key string) *mergedRow {
+func (r *shardRows) mergeAliases(key string) *rules.MergedRow {
 	aliases := listAliases(r.reader, r.shard, key)
 	if len(aliases) == 0 {
 		return nil
 	}
-	merged := &mergedRow{}
+	merged := &rules.MergedRow{}
 	for _, spelling := range append(aliases, key) {
 		r.addLinkedRow(spelling)
 		if row := r.reader.Get(r.shard, []byte(spelling)); len(row.State) != 0 {
-			merged.addState(RowAddress{r.shard, spelling}, *r.decodeRow(row))
+			merged.AddState(RowAddress{Shard: r.shard, Key: spelling}, *r.decodeRow(row))
 		}
 	}
-	merged.finishMerge()
+	merged.FinishMerge()
 	return merged
 }
 
-func (r *shardRows) getState(key string) *state {
+func (r *shardRows) GetState(key string) *rules.State {
 	parent := r.parents[key]
 	if parent == nil {
-		if r.parents == nil || len(r.parents) >= maxParentCount {
-			r.parents = map[string]*state{}
+		if r.parents == nil || len(r.parents) >= rules.MaxParentCount {
+			r.parents = map[string]*rules.State{}
 		}
 		r.addLinkedRow(key)
 		if complete := r.history.findShipment(key); complete != nil {
-			parent = &state{facts: complete.facts}
+			parent = &rules.State{Facts: complete.facts}
 		} else if merged := r.mergeAliases(key); merged != nil {
-			parent = &merged.state
+			parent = &merged.State
 		} else {
 			parent = r.decodeRow(r.reader.Get(r.shard, []byte(key)))
 		}

@@ -8,25 +8,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
-
-// StoredRows are rows of one shard at one position, for a Merger.
-type StoredRows struct {
-	Shard entry.ShardName
-	Rows  []StoredRow
-}
-
-// StoredRow is a row under its stored key.
-type StoredRow struct {
-	Key string
-	// State is encoded by this Version, and covers the key's expired rows too. It is empty for a key that only has children.
-	State []byte
-	// IsExpired reports that the key has no row in memory, or one whose events are all erased.
-	IsExpired bool
-	// ChildKeys are or were linked to this key.
-	ChildKeys [][]byte
-}
 
 // ReadOptions selects the position and the content of stored rows.
 type ReadOptions struct {
@@ -93,7 +77,7 @@ func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, k
 				if options.ListsChildren {
 					row.State = removeLastPayload(row.State)
 				}
-				result.Rows, byteCount = append(result.Rows, row), byteCount+row.getSize()
+				result.Rows, byteCount = append(result.Rows, row), byteCount+getRowSize(&row)
 			}
 		}
 	}
@@ -115,8 +99,8 @@ func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, k
 	return result, keyCount, rows.position, err
 }
 
-// getSize returns an upper bound for the row's size in a message.
-func (r *StoredRow) getSize() int {
+// getRowSize returns an upper bound for the row's size in a message.
+func getRowSize(r *StoredRow) int {
 	const fieldOverhead = 8
 	size := len(r.Key) + len(r.State) + 3*fieldOverhead
 	for _, child := range r.ChildKeys {
@@ -126,12 +110,12 @@ func (r *StoredRow) getSize() int {
 }
 
 func removeLastPayload(encoded []byte) []byte {
-	decoded, err := decodeState(encoded)
-	if err != nil || len(decoded.lastPayload.Data) == 0 && !decoded.lastPayload.IsMissing() {
+	decoded, err := rules.DecodeState(encoded)
+	if err != nil || len(decoded.LastPayload.Data) == 0 && !decoded.LastPayload.IsMissing() {
 		return encoded
 	}
-	decoded.lastPayload = view.StoredPayload{}
-	return append(decoded.appendHeader(nil), decoded.facts...)
+	decoded.LastPayload = view.StoredPayload{}
+	return append(decoded.AppendHeader(nil), decoded.Facts...)
 }
 
 // rowSet holds copies of one shard's rows at one position.
@@ -174,7 +158,7 @@ func (s *rowSet) readFrozen(ctx context.Context, v *view.View, read func(*view.R
 
 func (s *rowSet) lacksPayload() bool {
 	for _, row := range s.rows {
-		if decoded, _ := decodeState(row.State); decoded.lastPayload.IsMissing() {
+		if decoded, _ := rules.DecodeState(row.State); decoded.LastPayload.IsMissing() {
 			return true
 		}
 	}
@@ -210,10 +194,10 @@ func (s *rowSet) addUnlinkedChildren(ctx context.Context, v *view.View, keys []s
 		if err != nil {
 			return err
 		}
-		for child, row := range merger.shipments {
-			for f := range row.facts.visitFacts {
-				if children, isAdded := s.childKeys[string(f.getValue())]; isAdded && f.startsLink() {
-					s.childKeys[string(f.getValue())], s.isFromHistory = append(children, []byte(child)), true
+		for child, row := range merger.Shipments {
+			for f := range row.Facts.VisitFacts {
+				if children, isAdded := s.childKeys[string(f.GetValue())]; isAdded && f.StartsLink() {
+					s.childKeys[string(f.GetValue())], s.isFromHistory = append(children, []byte(child)), true
 				}
 			}
 		}
@@ -233,8 +217,8 @@ func (s *rowSet) readHistories(ctx context.Context, v *view.View, frozenPosition
 		if isCached(spellings[0]) {
 			position = frozenPosition
 		}
-		reducers, err := view.ReadHistories(ctx, v, s.shard, spellings, position, func() *historyReducer {
-			return &historyReducer{keepsAllFacts: s.options.HasAllFacts}
+		reducers, err := view.ReadHistories(ctx, v, s.shard, spellings, position, func() *viewHistoryReducer {
+			return newHistoryReducer(s.options.HasAllFacts)
 		})
 		if err != nil && ctx.Err() != nil && hasProgress && !hasLostProgress {
 			return ErrIndexIncomplete
@@ -245,7 +229,7 @@ func (s *rowSet) readHistories(ctx context.Context, v *view.View, frozenPosition
 			return err
 		}
 		for spelling, reducer := range reducers {
-			row := replaceState(s.rows[spelling], reducer.encodeState())
+			row := replaceState(s.rows[spelling], reducer.EncodeState())
 			s.rows[spelling] = row
 			if miss := s.cacheMisses[spelling]; miss != nil {
 				hasProgress, hasLostProgress = true, !miss.addState(row.State) || hasLostProgress
@@ -257,7 +241,7 @@ func (s *rowSet) readHistories(ctx context.Context, v *view.View, frozenPosition
 
 // replaceState returns row with its state of the same or an earlier position. It has no key if all its events were erased there.
 func replaceState(row view.Row, encoded []byte) view.Row {
-	if decoded, _ := decodeState(encoded); decoded.lastPosition < row.FirstPosition {
+	if decoded, _ := rules.DecodeState(encoded); decoded.LastPosition < row.FirstPosition {
 		row.Key = nil
 	}
 	row.State = encoded
@@ -341,7 +325,7 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 		s.addRow(reader, spelling)
 	}
 	// A row whose events are all erased can have a hold, or the release that Merger.hasAllReleases relies on.
-	if _, hasOpenHold := readRetentionFields(s.rows[normalized].State); keyIndex.keylessHoldCount != 0 || (hasOpenHold || s.options.IsExactPosition) && !epcis.HasUnlistedSpellings(normalized) {
+	if hasOpenHold := rules.HasOpenHold(s.rows[normalized].State); keyIndex.keylessHoldCount != 0 || (hasOpenHold || s.options.IsExactPosition) && !epcis.HasUnlistedSpellings(normalized) {
 		for _, spelling := range epcis.ListSpellings(key) {
 			if !slices.Contains(s.spellings[key], spelling) && reader.Get(s.shard, []byte(spelling)).Found {
 				s.spellings[key] = append(s.spellings[key], spelling)
@@ -378,16 +362,16 @@ func (s *rowSet) addRow(reader *view.Reader, spelling string) {
 	if position := s.options.MinPosition; s.options.IsExactPosition {
 		keyIndex, keyHash := reader.GetPartialIndex(s.shard).(*index), entry.HashKey(reader.GetShardID(s.shard), []byte(spelling))
 		// Merger.AddRows reports a state that does not decode.
-		switch decoded, _ := decodeState(row.State); {
+		switch decoded, _ := rules.DecodeState(row.State); {
 		case row.FirstPosition > position:
 			row = view.Row{}
-		case decoded.lastPosition > position:
+		case decoded.LastPosition > position:
 			if earlierState := keyIndex.undo.findState(keyHash, position); earlierState != nil {
 				row = replaceState(row, earlierState)
 			} else {
 				needsHistory = true
 			}
-		case needsHistory && decoded.eventCount != 0:
+		case needsHistory && decoded.EventCount != 0:
 			row.State, s.cacheMisses[spelling] = keyIndex.cache.findState(keyHash, row.State)
 			needsHistory = s.cacheMisses[spelling] != nil
 		}

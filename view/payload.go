@@ -2,7 +2,6 @@ package view
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -11,11 +10,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/crypto/batchhash"
 	"github.com/ridgeway-exchange/chainlog/internal/prefetch"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/storedpayload"
 )
 
 const (
 	payloadTag      = "chainlog/v1/snapshot/payload\x00"
-	payloadHashSize = len(entry.Hash{})
+	payloadHashSize = storedpayload.HashSize
 	// maxInlinePayloadSize is the largest payload that a snapshot keeps within its state. Snapshots and digests depend on the value.
 	maxInlinePayloadSize = 96
 	// maxPayloadFieldSize bounds an encoded StoredPayload: an entry's signature alone is longer than the field's varint.
@@ -23,37 +23,14 @@ const (
 )
 
 // StoredPayload is the field of a state that keeps the payload of one of the row's events. See Definition.LocatePayload.
+// Its Data is nil while IsMissing reports that the view has yet to fetch it. AppendEncoding appends it to a buffer:
 //
 //	field = varint(len(data) + 1) data | varint(0) hash:32
-type StoredPayload struct {
-	// Data is nil while the payload is missing.
-	Data []byte
-	// hash is set only while the payload is missing.
-	hash []byte
-}
-
-// IsMissing reports whether the view has yet to fetch Data.
-func (p StoredPayload) IsMissing() bool { return p.hash != nil }
-
-// AppendEncoding appends the field to buffer.
-func (p StoredPayload) AppendEncoding(buffer []byte) []byte {
-	if p.IsMissing() {
-		return append(append(buffer, 0), p.hash...)
-	}
-	return append(binary.AppendUvarint(buffer, uint64(len(p.Data))+1), p.Data...)
-}
+type StoredPayload = storedpayload.Field
 
 // DecodeStoredPayload returns the field at the start of encoded, and the bytes after it. Both alias encoded.
 func DecodeStoredPayload(encoded []byte) (_ StoredPayload, rest []byte, _ error) {
-	if prefix, size := binary.Uvarint(encoded); size > 0 {
-		switch body := encoded[size:]; {
-		case prefix != 0 && prefix-1 <= uint64(len(body)):
-			return StoredPayload{Data: body[: prefix-1 : prefix-1]}, body[prefix-1:], nil
-		case prefix == 0 && len(body) >= payloadHashSize:
-			return StoredPayload{hash: body[:payloadHashSize]}, body[payloadHashSize:], nil
-		}
-	}
-	return StoredPayload{}, nil, fmt.Errorf("%d bytes do not start with a complete stored payload", len(encoded))
+	return storedpayload.Decode(encoded)
 }
 
 // payloadField is a state, split around its StoredPayload. Its slices alias the state.
@@ -101,7 +78,7 @@ func (f *payloadField) isCompletedBy(data []byte) bool {
 		return false
 	}
 	hash := codec.HashTagged(payloadTag, data)
-	return bytes.Equal(f.hash, hash[:])
+	return bytes.Equal(storedpayload.GetHash(f.StoredPayload), hash[:])
 }
 
 // appendState appends the state with payload in place of the field.
@@ -138,7 +115,7 @@ func (s *payloadSplitter) splitRows(definition *Definition, rows []snapshot.Row,
 	s.states = slices.Grow(s.states[:0], size)
 	batch := batchhash.Acquire()
 	defer batch.Release()
-	placeholder := StoredPayload{hash: make([]byte, payloadHashSize)}
+	placeholder := storedpayload.NewMissing(make([]byte, payloadHashSize))
 	const rowsPerYield = 256
 	for index := range rows {
 		prefetch.RequestBytes(rows[min(index+2, len(rows)-1)].State)

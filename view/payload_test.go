@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/storedpayload"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -296,7 +297,7 @@ func FuzzDecodeStoredPayload(f *testing.F) {
 			return
 		}
 		again, restAgain, err := DecodeStoredPayload(append(payload.AppendEncoding(nil), rest...))
-		if err != nil || !bytes.Equal(again.Data, payload.Data) || !bytes.Equal(again.hash, payload.hash) || !bytes.Equal(restAgain, rest) {
+		if err != nil || !bytes.Equal(again.Data, payload.Data) || !bytes.Equal(storedpayload.GetHash(again), storedpayload.GetHash(payload)) || !bytes.Equal(restAgain, rest) {
 			t.Errorf("%x decodes to %v, and after encoding to %v, %v", encoded, payload, again, err)
 		}
 	})

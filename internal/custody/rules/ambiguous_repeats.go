@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"slices"
@@ -23,9 +23,9 @@ func (f fact) isAmbiguousRepeat() bool {
 }
 
 // hasIncompleteCopy reports whether the list has a delivery of the event exact, and whether that may equal its correction.
-func (l factList) hasIncompleteCopy(exact epcis.Digest) (isDelivered, isIncomplete bool) {
-	for f := range l.visitFacts {
-		if f.getDigest() == exact && f.getKind() != withdrawal {
+func (l FactList) hasIncompleteCopy(exact epcis.Digest) (isDelivered, isIncomplete bool) {
+	for f := range l.VisitFacts {
+		if f.getDigest() == exact && f.GetKind() != Withdrawal {
 			return true, f.getIdentity().mayEqualItsCorrection()
 		}
 	}
@@ -33,7 +33,7 @@ func (l factList) hasIncompleteCopy(exact epcis.Digest) (isDelivered, isIncomple
 }
 
 // addAmbiguousRepeat returns facts with s, if that may be the correction of an equal delivery.
-func (s *statement) addAmbiguousRepeat(facts factList, maxFactCount int) factList {
+func (s *statement) addAmbiguousRepeat(facts FactList, maxFactCount int) FactList {
 	isDelivered, isIncomplete := facts.hasIncompleteCopy(s.identity.Exact)
 	if !isDelivered || s.isWithdrawal() || !isIncomplete && !s.identity.mayEqualItsCorrection() {
 		return facts
@@ -48,24 +48,24 @@ func appendAmbiguousRepeats(all []fact) []fact {
 	// firstDeliveries prefers a withdrawnEvent, which has lost its claims and so cannot serve as the repeat.
 	firstDeliveries := map[epcis.Digest]fact{}
 	for _, f := range all {
-		if f.getKind() != withdrawal && f.getIdentity().mayEqualItsCorrection() {
+		if f.GetKind() != Withdrawal && f.getIdentity().mayEqualItsCorrection() {
 			firstDeliveries[f.getDigest()] = f
 		}
 	}
 	if len(firstDeliveries) == 0 {
 		return all
 	}
-	deliveries := slices.DeleteFunc(slices.Clone(all), func(f fact) bool { return f.getKind() == withdrawal || firstDeliveries[f.getDigest()] == nil })
+	deliveries := slices.DeleteFunc(slices.Clone(all), func(f fact) bool { return f.GetKind() == Withdrawal || firstDeliveries[f.getDigest()] == nil })
 	for _, f := range deliveries {
-		if first := firstDeliveries[f.getDigest()]; f.getKind() == withdrawnEvent || first.getKind() != withdrawnEvent && f.getOrder().isBefore(first.getOrder()) {
+		if first := firstDeliveries[f.getDigest()]; f.GetKind() == withdrawnEvent || first.GetKind() != withdrawnEvent && f.GetOrder().isBefore(first.GetOrder()) {
 			firstDeliveries[f.getDigest()] = f
 		}
 	}
 	for _, f := range deliveries {
-		if kind := f.getKind(); kind != withdrawnEvent && kind != repeatedLink && f.getOrder() != firstDeliveries[f.getDigest()].getOrder() {
+		if kind := f.GetKind(); kind != withdrawnEvent && kind != repeatedLink && f.GetOrder() != firstDeliveries[f.getDigest()].GetOrder() {
 			repeat := f.getStatement()
 			repeat.identity, repeat.quantity = repeat.identity.deriveRepeat(), f.getQuantity()
-			all = append(all, repeat.appendFact(nil, kind, string(f.getValue())))
+			all = append(all, repeat.appendFact(nil, kind, string(f.GetValue())))
 		}
 	}
 	return all

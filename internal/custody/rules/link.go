@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 // link is an interval in which a child had one parent.
 type link struct {
 	parentKey string
-	parent    *state
+	parent    *State
 	// end is maxOrder while the link lasts.
 	start, end eventOrder
 	// isUnknown reports that the parent's key was erased after every delivery of the link's event. Such a link ends at its start.
@@ -36,19 +36,19 @@ type factGap struct {
 }
 
 // listLinks returns the links of child: aggregations first, and within a relation the latest first.
-func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps []factGap) {
-	repetitions := child.facts.groupRepetitions()
-	erasures := newFactSeries(child.facts, erasedEvent)
+func (r *Resolver) listLinks(childKey string, child *State) (links []link, gaps []factGap) {
+	repetitions := child.Facts.groupRepetitions()
+	erasures := newFactSeries(child.Facts, erasedEvent)
 	for _, kinds := range relations {
 		// Every earlier link has ended by certainStart, whatever was evicted.
-		nextStart, certainStart, eviction := maxOrder, maxOrder, child.facts.findEvictionOrder(kinds.added)
-		deletions := newFactSeries(child.facts, kinds.deleted)
-		uncertainDeletions, nextUncertainStart := newFactSeries(child.facts, kinds.deleted|uncertainEndFlag), maxOrder
-		for added := range child.facts.listFacts(kinds.added) {
-			l := link{parentKey: string(added.getValue()), parent: r.getState(string(added.getValue())), start: added.getOrder(), isUncertain: added.getIdentity().isUncertain}
+		nextStart, certainStart, eviction := maxOrder, maxOrder, child.Facts.findEvictionOrder(kinds.added)
+		deletions := newFactSeries(child.Facts, kinds.deleted)
+		uncertainDeletions, nextUncertainStart := newFactSeries(child.Facts, kinds.deleted|uncertainEndFlag), maxOrder
+		for added := range child.Facts.ListFacts(kinds.added) {
+			l := link{parentKey: string(added.GetValue()), parent: r.getState(string(added.GetValue())), start: added.GetOrder(), isUncertain: added.getIdentity().isUncertain}
 			emptyings := r.getSeries(l.parent, kinds.emptied)
 			findEnd := func(limit eventOrder, isCertain bool) eventOrder {
-				return deletions.findNext(l.start, emptyings.findNext(l.start, limit, nil, isCertain), added.getValue(), isCertain)
+				return deletions.findNext(l.start, emptyings.findNext(l.start, limit, nil, isCertain), added.GetValue(), isCertain)
 			}
 			addGap := func(key string) {
 				gaps = append(gaps, factGap{key, findEnd(certainStart, true), certainStart == maxOrder})
@@ -65,7 +65,7 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 			l.isEndUncertain = !l.isUnpacked && (erasures.hasFactAfter(l.start) || r.getSeries(l.parent, erasedEvent).hasFactAfter(l.start) ||
 				r.isErasedInOtherShard(childKey, l.childShard, l.start) || r.isErasedInOtherShard(l.parentKey, l.parentShard, l.start))
 			uncertainEnd := r.getSeries(l.parent, kinds.emptied|uncertainEndFlag).findNext(l.start, nextUncertainStart, nil, false)
-			l.isEndUncertain = l.isEndUncertain || uncertainDeletions.findNext(l.start, uncertainEnd, added.getValue(), false).isBefore(l.end)
+			l.isEndUncertain = l.isEndUncertain || uncertainDeletions.findNext(l.start, uncertainEnd, added.GetValue(), false).isBefore(l.end)
 			// Only the child's history has a delivery that follows the erasure.
 			if l.start.isBefore(deletions.eviction) || isErased && r.mayHaveDeliveryAfterErasure(child, l) {
 				addGap(childKey)
@@ -89,28 +89,28 @@ func (r *resolver) listLinks(childKey string, child *state) (links []link, gaps 
 }
 
 // groupRepetitions maps the digest of a packing's event to the orders of its later deliveries.
-func (l factList) groupRepetitions() (repetitions map[epcis.Digest][]eventOrder) {
-	for f := range l.listFacts(repeatedLink) {
+func (l FactList) groupRepetitions() (repetitions map[epcis.Digest][]eventOrder) {
+	for f := range l.ListFacts(repeatedLink) {
 		if repetitions == nil {
 			repetitions = map[epcis.Digest][]eventOrder{}
 		}
-		repetitions[f.getDigest()] = append(repetitions[f.getDigest()], f.getOrder())
+		repetitions[f.getDigest()] = append(repetitions[f.getDigest()], f.GetOrder())
 	}
 	return repetitions
 }
 
 // mayHaveDeliveryAfterErasure reports whether a repeated packing of the child may follow the erasure of the link's parent.
 // In a state merged from several rows, its position may belong to another shard.
-func (r *resolver) mayHaveDeliveryAfterErasure(child *state, l link) bool {
-	return slices.ContainsFunc(newFactSeries(child.facts, lastRepeatedPacking).facts, func(repetition fact) bool {
-		l.start = repetition.getOrder()
+func (r *Resolver) mayHaveDeliveryAfterErasure(child *State, l link) bool {
+	return slices.ContainsFunc(newFactSeries(child.Facts, lastRepeatedPacking).facts, func(repetition fact) bool {
+		l.start = repetition.GetOrder()
 		_, isErased := r.checkParentHistory(child, &l)
 		return !isErased || len(child.shardFacts) > 1
 	})
 }
 
 // checkDeliveries applies checkParentHistory to the link's event and to its repetitions. It reports whether any is covered, and whether all are erased.
-func (r *resolver) checkDeliveries(child *state, l link, repetitions []eventOrder) (isCovered, isErased bool) {
+func (r *Resolver) checkDeliveries(child *State, l link, repetitions []eventOrder) (isCovered, isErased bool) {
 	isCovered, isErased = r.checkParentHistory(child, &l)
 	for index := 0; index < len(repetitions) && !isCovered; index++ {
 		l.start = repetitions[index]
@@ -122,14 +122,14 @@ func (r *resolver) checkDeliveries(child *state, l link, repetitions []eventOrde
 
 // checkParentHistory reports whether the parent's events in the shard of the link's event reach back to
 // that event, and if not, whether its key is known to have been erased there since.
-func (r *resolver) checkParentHistory(child *state, l *link) (isCovered, isErased bool) {
+func (r *Resolver) checkParentHistory(child *State, l *link) (isCovered, isErased bool) {
 	isInLinkShard := func(f fact) bool {
 		if len(child.shardFacts) == 0 || len(l.parent.shardFacts) == 0 {
 			return true
 		}
 		for _, childRow := range child.shardFacts {
 			for _, parentRow := range l.parent.shardFacts {
-				if childRow.shard == parentRow.shard && child.hasFactIn(childRow, l.start) && l.parent.hasFactIn(parentRow, f.getOrder()) {
+				if childRow.shard == parentRow.shard && child.hasFactIn(childRow, l.start) && l.parent.hasFactIn(parentRow, f.GetOrder()) {
 					return true
 				}
 			}
@@ -137,17 +137,17 @@ func (r *resolver) checkParentHistory(child *state, l *link) (isCovered, isErase
 		return false
 	}
 	isCovered = slices.ContainsFunc(r.getSeries(l.parent, firstParentEvent).facts, func(f fact) bool {
-		return f.getOrder().getPosition() <= l.start.getPosition() && isInLinkShard(f)
+		return f.GetOrder().GetPosition() <= l.start.GetPosition() && isInLinkShard(f)
 	})
 	return isCovered, !isCovered && slices.ContainsFunc(r.getSeries(l.parent, keyErasure).facts, func(f fact) bool {
-		return f.getOrder().getPosition() > l.start.getPosition() && isInLinkShard(f)
+		return f.GetOrder().GetPosition() > l.start.GetPosition() && isInLinkShard(f)
 	})
 }
 
 // hasFactIn reports whether the state's fact at order comes from row, which is one of its shardFacts.
-func (s *state) hasFactIn(row shardFacts, order eventOrder) bool {
-	for f := range row.facts.visitFacts {
-		if len(s.shardFacts) == 1 || f.getOrder() == order {
+func (s *State) hasFactIn(row shardFacts, order eventOrder) bool {
+	for f := range row.facts.VisitFacts {
+		if len(s.shardFacts) == 1 || f.GetOrder() == order {
 			return true
 		}
 	}
@@ -161,16 +161,16 @@ type factSeries struct {
 	eviction eventOrder
 }
 
-func newFactSeries(facts factList, kind factKind) factSeries {
+func newFactSeries(facts FactList, kind factKind) factSeries {
 	series := factSeries{eviction: facts.findEvictionOrder(kind)}
-	for f := range facts.listFacts(kind) {
+	for f := range facts.ListFacts(kind) {
 		series.facts = append(series.facts, f)
 	}
 	return series
 }
 
 func (s factSeries) hasFactAfter(order eventOrder) bool {
-	return len(s.facts) != 0 && order.isBefore(s.facts[0].getOrder())
+	return len(s.facts) != 0 && order.isBefore(s.facts[0].GetOrder())
 }
 
 // findNext returns the order of the first fact after start that has value, or limit if that is earlier.
@@ -179,13 +179,13 @@ func (s factSeries) findNext(start, limit eventOrder, value []byte, isCertain bo
 	if isCertain && start.isBefore(s.eviction) {
 		start = s.eviction
 	}
-	laterCount := sort.Search(len(s.facts), func(index int) bool { return !start.isBefore(s.facts[index].getOrder()) })
+	laterCount := sort.Search(len(s.facts), func(index int) bool { return !start.isBefore(s.facts[index].GetOrder()) })
 	for _, f := range slices.Backward(s.facts[:laterCount]) {
-		if !f.getOrder().isBefore(limit) {
+		if !f.GetOrder().isBefore(limit) {
 			break
 		}
-		if bytes.Equal(f.getValue(), value) {
-			return f.getOrder()
+		if bytes.Equal(f.GetValue(), value) {
+			return f.GetOrder()
 		}
 	}
 	return limit

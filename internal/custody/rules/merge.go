@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"cmp"
@@ -20,32 +20,33 @@ type RowAddress struct {
 // Merger answers for shipments whose rows are in several shards or under several spellings. Their
 // hand-overs, packings and corrections count as those of one row. The zero value is empty.
 type Merger struct {
-	// shipments is indexed by normalized key.
-	shipments  map[string]*mergedRow
+	// Shipments is indexed by normalized key.
+	Shipments  map[string]*MergedRow
 	loadedKeys map[string]bool
-	// followsQuantities also loads the parents that have some of a class. Only its holds depend on them.
-	followsQuantities bool
+	// FollowsQuantities also loads the parents that have some of a class. Only its holds depend on them.
+	FollowsQuantities bool
 	// relatedKeys are the parents and children of the rows added since the last read.
 	relatedKeys []string
-	// incompleteKeys collects resolver.incompleteKeys for CompleteAnswers.
-	incompleteKeys []string
+	// IncompleteKeys collects resolver.IncompleteKeys for CompleteAnswers.
+	IncompleteKeys []string
 	// linkedRows collects resolver.linkedRows, and checkedRows the results of TakeUncheckedKeys.
 	linkedRows, checkedRows map[RowAddress]bool
 	keyErasures             map[string][]shardErasure
 	// resolver caches the facts of parents between answers, until the rows change.
-	resolver resolver
+	resolver Resolver
 }
 
-type mergedRow struct {
-	state
+// MergedRow is the state of one shipment, from its rows in several shards or under several spellings.
+type MergedRow struct {
+	State
 	openHolds []Hold
-	// isAdded has the addresses, once there was a second call of addState.
+	// isAdded has the addresses, once there was a second call of AddState.
 	isAdded map[RowAddress]bool
-	// unmergedFacts are those that addState has received since the last finishMerge, which needsMerge reports.
-	unmergedFacts factList
+	// unmergedFacts are those that AddState has received since the last FinishMerge, which needsMerge reports.
+	unmergedFacts FactList
 	needsMerge    bool
-	// addresses starts with the row of the last event.
-	addresses []RowAddress
+	// Addresses starts with the row of the last event.
+	Addresses []RowAddress
 	// isInMemory reports that a Merger has added a row whose IsExpired is false.
 	isInMemory bool
 }
@@ -57,7 +58,7 @@ func (m *Merger) LoadKeys(keys []string, read func(keys []string) ([]StoredRows,
 	}
 	m.relatedKeys = slices.Clone(keys)
 	// An answer depends on the ancestors of a key's descendants.
-	for range 2*maxParentCount + 1 {
+	for range 2*MaxParentCount + 1 {
 		keys, m.relatedKeys = slices.DeleteFunc(m.relatedKeys, m.markLoaded), nil
 		if len(keys) == 0 {
 			break
@@ -77,19 +78,19 @@ func (m *Merger) LoadKeys(keys []string, read func(keys []string) ([]StoredRows,
 // evicted or on the erasure of a key. read must return rows at the positions of those that m has.
 func (m *Merger) CompleteAnswers(answer func(), read func(keys []string, hasAllFacts bool) ([]StoredRows, error)) error {
 	for isComplete := map[string]bool{}; ; {
-		m.incompleteKeys = nil
+		m.IncompleteKeys = nil
 		answer()
 		isRequested := map[string]bool{}
-		for _, key := range m.incompleteKeys {
+		for _, key := range m.IncompleteKeys {
 			if !isComplete[key] {
 				isRequested[key], isComplete[key], m.loadedKeys[key] = true, true, true
-				delete(m.shipments, key)
+				delete(m.Shipments, key)
 			}
 		}
 		if len(isRequested) == 0 {
 			return nil
 		}
-		m.resolver = resolver{}
+		m.resolver = Resolver{}
 		var keys []string
 		for key := range m.loadedKeys {
 			if isRequested[epcis.NormalizeIdentifier(key)] {
@@ -114,9 +115,9 @@ func (m *Merger) HasAncestorLevels(keys []string, levelCount int) bool {
 	for range levelCount {
 		parents := map[string]bool{}
 		for _, key := range keys {
-			for f := range m.getState(key).facts.visitFacts {
-				if f.startsLink() {
-					parents[string(f.getValue())] = true
+			for f := range m.GetState(key).Facts.VisitFacts {
+				if f.StartsLink() {
+					parents[string(f.GetValue())] = true
 				}
 			}
 		}
@@ -133,12 +134,12 @@ func (m *Merger) markLoaded(key string) (wasLoaded bool) {
 
 // AddRows adds those of rows that it does not have.
 func (m *Merger) AddRows(rows StoredRows) error {
-	m.resolver = resolver{}
-	changedRows := map[*mergedRow]bool{}
+	m.resolver = Resolver{}
+	changedRows := map[*MergedRow]bool{}
 	defer func() {
 		for merged := range changedRows {
-			if merged.finishMerge(); m.followsQuantities {
-				m.relatedKeys = slices.AppendSeq(m.relatedKeys, maps.Keys(new(resolver).getEffectiveState(&merged.state).facts.groupQuantityFacts()))
+			if merged.FinishMerge(); m.FollowsQuantities {
+				m.relatedKeys = slices.AppendSeq(m.relatedKeys, maps.Keys(new(Resolver).getEffectiveState(&merged.State).Facts.groupQuantityFacts()))
 			}
 		}
 	}()
@@ -150,14 +151,14 @@ func (m *Merger) AddRows(rows StoredRows) error {
 		for _, child := range row.ChildKeys {
 			m.relatedKeys = append(m.relatedKeys, string(child))
 		}
-		for f := range added.facts.visitFacts {
-			if f.startsLink() {
-				m.relatedKeys = append(m.relatedKeys, string(f.getValue()))
+		for f := range added.Facts.VisitFacts {
+			if f.StartsLink() {
+				m.relatedKeys = append(m.relatedKeys, string(f.GetValue()))
 			}
 		}
 		if len(row.State) > 0 {
 			merged := m.getOrCreateRow(epcis.NormalizeIdentifier(row.Key))
-			merged.addState(RowAddress{rows.Shard, row.Key}, added)
+			merged.AddState(RowAddress{rows.Shard, row.Key}, added)
 			changedRows[merged] = true
 			merged.isInMemory = merged.isInMemory || !row.IsExpired
 		}
@@ -165,29 +166,29 @@ func (m *Merger) AddRows(rows StoredRows) error {
 	return nil
 }
 
-func decodeStoredRow(shard entry.ShardName, row StoredRow) (state, error) {
-	decoded, err := decodeState(row.State)
-	if err != nil || !decoded.facts.isWellFormed() {
-		return state{}, fmt.Errorf("a custody row of %d bytes from shard %s does not decode", len(row.State), shard)
+func decodeStoredRow(shard entry.ShardName, row StoredRow) (State, error) {
+	decoded, err := DecodeState(row.State)
+	if err != nil || !decoded.Facts.isWellFormed() {
+		return State{}, fmt.Errorf("a custody row of %d bytes from shard %s does not decode", len(row.State), shard)
 	}
 	return decoded, nil
 }
 
-func (m *Merger) getOrCreateRow(key string) *mergedRow {
-	if m.shipments == nil {
-		m.shipments = map[string]*mergedRow{}
+func (m *Merger) getOrCreateRow(key string) *MergedRow {
+	if m.Shipments == nil {
+		m.Shipments = map[string]*MergedRow{}
 	}
-	if m.shipments[key] == nil {
-		m.shipments[key] = &mergedRow{}
+	if m.Shipments[key] == nil {
+		m.Shipments[key] = &MergedRow{}
 	}
-	return m.shipments[key]
+	return m.Shipments[key]
 }
 
-// addState adds a row. Call finishMerge after the last.
-func (r *mergedRow) addState(address RowAddress, added state) {
-	if len(r.addresses) != 0 {
+// AddState adds a row. Call FinishMerge after the last.
+func (r *MergedRow) AddState(address RowAddress, added State) {
+	if len(r.Addresses) != 0 {
 		if r.isAdded == nil {
-			r.isAdded = map[RowAddress]bool{r.addresses[0]: true}
+			r.isAdded = map[RowAddress]bool{r.Addresses[0]: true}
 		}
 		if r.isAdded[address] {
 			return
@@ -195,34 +196,35 @@ func (r *mergedRow) addState(address RowAddress, added state) {
 		r.isAdded[address] = true
 	}
 	// No index lists an alias whose events are all erased, so only some queries would see its erasedEvent.
-	if added.eventCount == 0 && address.Key != epcis.NormalizeIdentifier(address.Key) {
-		added.facts = added.facts.omitKind(erasedEvent)
+	if added.EventCount == 0 && address.Key != epcis.NormalizeIdentifier(address.Key) {
+		added.Facts = added.Facts.omitKind(erasedEvent)
 	}
-	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.facts, added.lastPosition})
+	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.Facts, added.LastPosition})
 	added.shardFacts = r.shardFacts
-	for _, hold := range decodeHolds(added.holds, address.Key) {
+	for _, hold := range DecodeHolds(added.Holds, address.Key) {
 		hold.Shard = address.Shard
 		r.openHolds = append(r.openHolds, hold)
 	}
 	slices.SortStableFunc(r.openHolds, func(a, b Hold) int { return a.Time.Compare(b.Time) })
-	if r.addresses = append(r.addresses, address); len(r.addresses) == 1 {
-		r.state = added
+	if r.Addresses = append(r.Addresses, address); len(r.Addresses) == 1 {
+		r.State = added
 		return
 	}
-	if added.lastTime > r.lastTime || added.lastTime == r.lastTime && added.lastPosition > r.lastPosition {
-		r.state, added = added, r.state
-		r.addresses[0], r.addresses[len(r.addresses)-1] = address, r.addresses[0]
+	if added.lastTime > r.lastTime || added.lastTime == r.lastTime && added.LastPosition > r.LastPosition {
+		r.State, added = added, r.State
+		r.Addresses[0], r.Addresses[len(r.Addresses)-1] = address, r.Addresses[0]
 	}
-	r.eventCount, r.unmergedFacts, r.needsMerge = r.eventCount+added.eventCount, append(r.unmergedFacts, added.facts...), true
+	r.EventCount, r.unmergedFacts, r.needsMerge = r.EventCount+added.EventCount, append(r.unmergedFacts, added.Facts...), true
 }
 
-func (r *mergedRow) finishMerge() {
+// FinishMerge merges the facts of the added rows.
+func (r *MergedRow) FinishMerge() {
 	if r.needsMerge {
-		r.facts, r.unmergedFacts, r.needsMerge = mergeFacts(r.facts, r.unmergedFacts), nil, false
+		r.Facts, r.unmergedFacts, r.needsMerge = mergeFacts(r.Facts, r.unmergedFacts), nil, false
 	}
 }
 
-func (l factList) isWellFormed() bool {
+func (l FactList) isWellFormed() bool {
 	for len(l) >= factHeaderSize && len(l) >= fact(l).getSize() {
 		l = l[fact(l).getSize():]
 	}
@@ -231,21 +233,21 @@ func (l factList) isWellFormed() bool {
 
 // mergeFacts returns the facts of both lists, without the exact matches of earlier events. A packing's
 // repetition becomes a repeatedLink, and the exact match of a declaration a withdrawnEvent.
-func mergeFacts(a, b factList) (merged factList) {
-	all := appendAmbiguousRepeats(slices.Collect(slices.Concat(a, b).visitFacts))
-	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.getOrder(), x.getOrder()) })
+func mergeFacts(a, b FactList) (merged FactList) {
+	all := appendAmbiguousRepeats(slices.Collect(slices.Concat(a, b).VisitFacts))
+	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.GetOrder(), x.GetOrder()) })
 	type eventFact struct {
 		digest epcis.Digest
 		kind   factKind
 	}
 	firstIndexes := map[eventFact]int{}
 	for index, f := range all {
-		firstIndexes[eventFact{f.getDigest(), f.getKind()}] = index
+		firstIndexes[eventFact{f.getDigest(), f.GetKind()}] = index
 	}
 	for index, f := range all {
-		kind := f.getKind()
-		_, hasWithdrawal := firstIndexes[eventFact{f.getDigest(), withdrawal}]
-		isRepeated, isWithdrawn := firstIndexes[eventFact{f.getDigest(), kind}] != index, hasWithdrawal && kind != withdrawal
+		kind := f.GetKind()
+		_, hasWithdrawal := firstIndexes[eventFact{f.getDigest(), Withdrawal}]
+		isRepeated, isWithdrawn := firstIndexes[eventFact{f.getDigest(), kind}] != index, hasWithdrawal && kind != Withdrawal
 		switch {
 		case !f.hasIdentity(), !isRepeated && !isWithdrawn:
 			merged = append(merged, f...)
@@ -262,13 +264,13 @@ func mergeFacts(a, b factList) (merged factList) {
 // event nor a hold.
 func (m *Merger) GetShipment(key string) *Shipment {
 	row := m.findRow(key)
-	isLive := row.isInMemory && row.eventCount != 0
+	isLive := row.isInMemory && row.EventCount != 0
 	if !isLive && len(row.openHolds) == 0 {
 		return nil
 	}
 	r, key := &m.resolver, epcis.NormalizeIdentifier(key)
-	r.rows, r.incompleteKeys, r.keyErasures, r.followsQuantities = m, nil, m.keyErasures, m.followsQuantities
-	shipment := r.buildShipment(key, &row.state)
+	r.Rows, r.IncompleteKeys, r.keyErasures, r.followsQuantities = m, nil, m.keyErasures, m.FollowsQuantities
+	shipment := r.buildShipment(key, &row.State)
 	m.addLinkedRows(r.linkedRows)
 	if !isLive {
 		// Erasure has removed the key from memory, so no list of holdings can have it.
@@ -277,33 +279,40 @@ func (m *Merger) GetShipment(key string) *Shipment {
 	for _, ancestor := range r.listAncestry(key) {
 		shipment.Holds = append(shipment.Holds, m.findRow(ancestor).openHolds...)
 	}
-	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)
-	shipment.Key, shipment.Shard, shipment.Rows, shipment.IsOnCustomsHold = row.addresses[0].Key, row.addresses[0].Shard, row.addresses, len(shipment.Holds) > 0
+	m.IncompleteKeys = append(m.IncompleteKeys, r.IncompleteKeys...)
+	shipment.Key, shipment.Shard, shipment.Rows, shipment.IsOnCustomsHold = row.Addresses[0].Key, row.Addresses[0].Shard, row.Addresses, len(shipment.Holds) > 0
 	return shipment
 }
 
 // FindHeldKeys maps the Shipment.Key of each loaded shipment that party holds to its HolderTime.
 func (m *Merger) FindHeldKeys(party string) map[string]time.Time {
 	party, holderTimes := epcis.NormalizeIdentifier(party), map[string]time.Time{}
-	r := &resolver{rows: m, keyErasures: m.keyErasures}
-	for key, row := range m.shipments {
+	r := &Resolver{Rows: m, keyErasures: m.keyErasures}
+	for key, row := range m.Shipments {
 		if !row.isInMemory {
 			continue
 		}
-		if latest := r.findPossession(key, &row.state); string(latest.holder) == party {
-			holderTimes[row.addresses[0].Key] = convertTime(latest.order.time)
+		if latest := r.FindPossession(key, &row.State); string(latest.Holder) == party {
+			holderTimes[row.Addresses[0].Key] = ConvertTime(latest.Order.Time)
 			m.addLinkedRows(r.linkedRows)
 		}
 	}
-	m.incompleteKeys = append(m.incompleteKeys, r.incompleteKeys...)
+	m.IncompleteKeys = append(m.IncompleteKeys, r.IncompleteKeys...)
 	return holderTimes
 }
 
-func (m *Merger) findRow(key string) *mergedRow {
-	if row := m.shipments[epcis.NormalizeIdentifier(key)]; row != nil {
-		return row
-	}
-	return &mergedRow{}
+// HasAllReleases reports whether the loaded rows show that no other spelling has an event in the shard of hold.
+func (m *Merger) HasAllReleases(hold Hold) bool {
+	isOtherSpelling := func(address RowAddress) bool { return address.Shard == hold.Shard && address.Key != hold.Key }
+	return hold.Key == epcis.NormalizeIdentifier(hold.Key) && !epcis.HasUnlistedSpellings(hold.Key) && !slices.ContainsFunc(m.findRow(hold.Key).Addresses, isOtherSpelling)
 }
 
-func (m *Merger) getState(key string) *state { return &m.findRow(key).state }
+func (m *Merger) findRow(key string) *MergedRow {
+	if row := m.Shipments[epcis.NormalizeIdentifier(key)]; row != nil {
+		return row
+	}
+	return &MergedRow{}
+}
+
+// GetState returns the merged state of key, or the zero state.
+func (m *Merger) GetState(key string) *State { return &m.findRow(key).State }

@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"encoding/binary"
@@ -50,7 +50,7 @@ func (b *balance) applyFact(f fact, isBound bool) {
 	if b.millionths == nil {
 		b.millionths = map[string]float64{}
 	}
-	quantity, isPacking := f.getQuantity(), f.getKind().addsQuantity()
+	quantity, isPacking := f.getQuantity(), f.GetKind().addsQuantity()
 	switch amount, current := math.Round(quantity.Amount*1e6), b.millionths[quantity.Unit]; {
 	case !isPacking && !quantity.HasAmount:
 		*b = balance{}
@@ -69,13 +69,13 @@ func (b *balance) applyFact(f fact, isBound bool) {
 
 // groupQuantityFacts maps parents to their quantity facts, the earliest first. It omits a parent that has nothing left,
 // whatever its own facts are.
-func (l factList) groupQuantityFacts() (groups map[string][]fact) {
-	for f := range l.visitFacts {
-		if f.getKind().hasQuantity() {
+func (l FactList) groupQuantityFacts() (groups map[string][]fact) {
+	for f := range l.VisitFacts {
+		if f.GetKind().hasQuantity() {
 			if groups == nil {
 				groups = map[string][]fact{}
 			}
-			groups[string(f.getValue())] = append(groups[string(f.getValue())], f)
+			groups[string(f.GetValue())] = append(groups[string(f.GetValue())], f)
 		}
 	}
 	maps.DeleteFunc(groups, func(_ string, facts []fact) bool {
@@ -90,8 +90,8 @@ func (l factList) groupQuantityFacts() (groups map[string][]fact) {
 func hasRemainder(facts []fact, kinds relation, emptyings factSeries, isErased func(fact) bool, isBound bool) bool {
 	var remainder balance
 	for _, f := range facts {
-		isCounted := f.getKind() == kinds.quantityDeleted || f.getKind() == kinds.quantityAdded && (isErased == nil || !isErased(f))
-		if isCounted && !emptyings.hasFactAfter(f.getOrder()) {
+		isCounted := f.GetKind() == kinds.quantityDeleted || f.GetKind() == kinds.quantityAdded && (isErased == nil || !isErased(f))
+		if isCounted && !emptyings.hasFactAfter(f.GetOrder()) {
 			remainder.applyFact(f, isBound)
 		}
 	}
@@ -99,31 +99,31 @@ func hasRemainder(facts []fact, kinds relation, emptyings factSeries, isErased f
 }
 
 // listQuantityParents returns, in ascending order, the keys of the parents that have some of child.
-func (r *resolver) listQuantityParents(childKey string, child *state) (parentKeys []string) {
+func (r *Resolver) listQuantityParents(childKey string, child *State) (parentKeys []string) {
 	for _, kinds := range relations {
-		if child.facts.findEvictionOrder(kinds.quantityAdded) != minOrder || child.facts.findEvictionOrder(kinds.quantityDeleted) != minOrder {
-			r.incompleteKeys = append(r.incompleteKeys, childKey)
+		if child.Facts.findEvictionOrder(kinds.quantityAdded) != minOrder || child.Facts.findEvictionOrder(kinds.quantityDeleted) != minOrder {
+			r.IncompleteKeys = append(r.IncompleteKeys, childKey)
 		}
 	}
-	repetitions := child.facts.groupRepetitions()
-	for parentKey, facts := range child.facts.groupQuantityFacts() {
+	repetitions := child.Facts.groupRepetitions()
+	for parentKey, facts := range child.Facts.groupQuantityFacts() {
 		parent := r.getState(parentKey)
 		isErased := func(packing fact) bool {
-			l := link{parentKey: parentKey, parent: parent, start: packing.getOrder()}
+			l := link{parentKey: parentKey, parent: parent, start: packing.GetOrder()}
 			isCovered, isErased := r.checkDeliveries(child, l, repetitions[packing.getDigest()])
 			if !isCovered {
-				r.incompleteKeys = append(r.incompleteKeys, parentKey)
+				r.IncompleteKeys = append(r.IncompleteKeys, parentKey)
 			}
 			if isErased && r.mayHaveDeliveryAfterErasure(child, l) {
-				r.incompleteKeys = append(r.incompleteKeys, childKey)
+				r.IncompleteKeys = append(r.IncompleteKeys, childKey)
 			}
 			return isErased
 		}
 		if slices.ContainsFunc(relations[:], func(kinds relation) bool {
 			emptyings := r.getSeries(parent, kinds.emptied)
 			// Only the latest emptying counts.
-			if facts[0].getOrder().isBefore(emptyings.eviction) && !emptyings.hasFactAfter(emptyings.eviction) {
-				r.incompleteKeys = append(r.incompleteKeys, parentKey)
+			if facts[0].GetOrder().isBefore(emptyings.eviction) && !emptyings.hasFactAfter(emptyings.eviction) {
+				r.IncompleteKeys = append(r.IncompleteKeys, parentKey)
 			}
 			isUncertain := slices.ContainsFunc(facts, func(f fact) bool { return f.getIdentity().isUncertain }) ||
 				r.getSeries(parent, kinds.emptied|uncertainEndFlag).hasFactAfter(minOrder) ||

@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import "github.com/ridgeway-exchange/chainlog/epcis"
 
@@ -13,7 +13,7 @@ func (rows StoredRows) FindLastPosition(key string) (lastPosition uint64, _ erro
 		if err != nil {
 			return 0, err
 		}
-		lastPosition = max(lastPosition, decoded.lastPosition)
+		lastPosition = max(lastPosition, decoded.LastPosition)
 	}
 	return lastPosition, nil
 }

@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"math"
@@ -14,8 +14,8 @@ type shardErasure struct {
 	end   eventOrder
 }
 
-// getFactShard returns the shard of the state's fact at order. It is empty outside a mergedRow.
-func (s *state) getFactShard(order eventOrder) entry.ShardName {
+// getFactShard returns the shard of the state's fact at order. It is empty outside a MergedRow.
+func (s *State) getFactShard(order eventOrder) entry.ShardName {
 	for _, row := range s.shardFacts {
 		if s.hasFactIn(row, order) {
 			return row.shard
@@ -25,7 +25,7 @@ func (s *state) getFactShard(order eventOrder) entry.ShardName {
 }
 
 // dependsOnOtherShard reports whether the link's event was repeated outside l.childShard, and the parent's events cover no delivery inside it.
-func (r *resolver) dependsOnOtherShard(child *state, l link, repetitions []eventOrder) bool {
+func (r *Resolver) dependsOnOtherShard(child *State, l link, repetitions []eventOrder) bool {
 	local := slices.DeleteFunc(slices.Clone(repetitions), func(order eventOrder) bool { return child.getFactShard(order) != l.childShard })
 	if len(local) == len(repetitions) {
 		return false
@@ -35,7 +35,7 @@ func (r *resolver) dependsOnOtherShard(child *state, l link, repetitions []event
 }
 
 // isErasedInOtherShard reports whether the erasure of key outside shard may have removed the end of a link that began at start.
-func (r *resolver) isErasedInOtherShard(key string, shard entry.ShardName, start eventOrder) bool {
+func (r *Resolver) isErasedInOtherShard(key string, shard entry.ShardName, start eventOrder) bool {
 	return slices.ContainsFunc(r.keyErasures[key], func(erasure shardErasure) bool {
 		return start.isBefore(erasure.end) && erasure.shard != shard
 	})
@@ -58,7 +58,7 @@ func (m *Merger) TakeUncheckedKeys(shard entry.ShardName) (keys []string) {
 // AddKeyErasures records the erasures of whole keys in rows, which were read with ReadOptions.HasAllFacts.
 // It reports whether there is any.
 func (m *Merger) AddKeyErasures(rows StoredRows) (hasErasure bool, _ error) {
-	if m.resolver = (resolver{}); m.keyErasures == nil {
+	if m.resolver = (Resolver{}); m.keyErasures == nil {
 		m.keyErasures = map[string][]shardErasure{}
 	}
 	for _, row := range rows.Rows {
@@ -66,8 +66,8 @@ func (m *Merger) AddKeyErasures(rows StoredRows) (hasErasure bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		for f := range decoded.facts.listFacts(keyErasure) {
-			key, logTime := epcis.NormalizeIdentifier(row.Key), f.getOrder().logTime
+		for f := range decoded.Facts.ListFacts(keyErasure) {
+			key, logTime := epcis.NormalizeIdentifier(row.Key), f.GetOrder().logTime
 			m.keyErasures[key], hasErasure = append(m.keyErasures[key], shardErasure{rows.Shard, eventOrder{logTime, logTime, math.MaxUint64}}), true
 		}
 	}

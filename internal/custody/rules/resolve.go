@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"cmp"
@@ -6,20 +6,20 @@ import (
 	"sort"
 )
 
-// maxParentCount bounds the parents that are searched for one shipment's holder, and their levels.
-const maxParentCount = 1024
+// MaxParentCount bounds the parents that are searched for one shipment's holder, and their levels.
+const MaxParentCount = 1024
 
 // rowSource gives a resolver the rows above a shipment.
 type rowSource interface {
-	// getState returns the zero state for a key without a row.
-	getState(key string) *state
+	// GetState returns the zero state for a key without a row.
+	GetState(key string) *State
 }
 
-// resolver combines rows into answers.
-type resolver struct {
-	rows rowSource
-	// incompleteKeys are the normalized keys whose histories may change the answers so far.
-	incompleteKeys []string
+// Resolver combines rows into answers.
+type Resolver struct {
+	Rows rowSource
+	// IncompleteKeys are the normalized keys whose histories may change the answers so far.
+	IncompleteKeys []string
 	// keyErasures has the known erasures of normalized keys.
 	keyErasures map[string][]shardErasure
 	// linkedRows has both keys, with childShard and parentShard, of each link without isUnpacked that the last holder may depend on.
@@ -27,35 +27,35 @@ type resolver struct {
 	// series caches the facts of parents.
 	series map[seriesKey]factSeries
 	// parentLinks caches the results of listLinks for parents.
-	parentLinks map[*state]linkList
+	parentLinks map[*State]linkList
 	// effectiveStates caches the results of getEffectiveState.
-	effectiveStates map[*state]*state
-	// followsQuantities adds the parents that have some of a class to its ancestry.
+	effectiveStates map[*State]*State
+	// FollowsQuantities adds the parents that have some of a class to its ancestry.
 	followsQuantities bool
 }
 
 // getEffectiveState returns stored with the result of applyLooseMatches.
-func (r *resolver) getEffectiveState(stored *state) *state {
+func (r *Resolver) getEffectiveState(stored *State) *State {
 	if effective, found := r.effectiveStates[stored]; found {
 		return effective
 	}
-	if !stored.facts.mayHaveLooseMatch() {
+	if !stored.Facts.mayHaveLooseMatch() {
 		return stored
 	}
 	effective := new(*stored)
-	effective.facts = applyLooseMatches(stored.facts)
+	effective.Facts = applyLooseMatches(stored.Facts)
 	return r.cacheState(stored, effective)
 }
 
-// getState returns the effective state of a parent, whose facts are then not scanned again for each child.
-func (r *resolver) getState(key string) *state {
-	stored := r.rows.getState(key)
+// GetState returns the effective state of a parent, whose facts are then not scanned again for each child.
+func (r *Resolver) getState(key string) *State {
+	stored := r.Rows.GetState(key)
 	return r.cacheState(stored, r.getEffectiveState(stored))
 }
 
-func (r *resolver) cacheState(stored, effective *state) *state {
+func (r *Resolver) cacheState(stored, effective *State) *State {
 	if r.effectiveStates == nil {
-		r.effectiveStates = map[*state]*state{}
+		r.effectiveStates = map[*State]*State{}
 	}
 	r.effectiveStates[stored] = effective
 	return effective
@@ -67,14 +67,14 @@ type linkList struct {
 }
 
 // getLinks returns the result of listLinks, which is cached if isParent is set.
-func (r *resolver) getLinks(key string, row *state, isParent bool) ([]link, []factGap) {
+func (r *Resolver) getLinks(key string, row *State, isParent bool) ([]link, []factGap) {
 	if !isParent {
 		return r.listLinks(key, row)
 	}
 	list, found := r.parentLinks[row]
 	if !found {
 		if r.parentLinks == nil {
-			r.parentLinks = map[*state]linkList{}
+			r.parentLinks = map[*State]linkList{}
 		}
 		list.links, list.gaps = r.listLinks(key, row)
 		r.parentLinks[row] = list
@@ -84,84 +84,84 @@ func (r *resolver) getLinks(key string, row *state, isParent bool) ([]link, []fa
 
 // findHandOver returns the row's findOwnPossession and the findEvictionOrder of its hand-overs,
 // by binary search if isParent is set.
-func (r *resolver) findHandOver(row *state, limit eventOrder, isParent bool) (_ possession, eviction eventOrder) {
+func (r *Resolver) findHandOver(row *State, limit eventOrder, isParent bool) (_ Possession, eviction eventOrder) {
 	if !isParent {
-		return row.findOwnPossession(limit), row.facts.findEvictionOrder(handOver)
+		return row.findOwnPossession(limit), row.Facts.findEvictionOrder(HandOver)
 	}
-	series := r.getSeries(row, handOver)
-	index := sort.Search(len(series.facts), func(index int) bool { return !limit.isBefore(series.facts[index].getOrder()) })
+	series := r.getSeries(row, HandOver)
+	index := sort.Search(len(series.facts), func(index int) bool { return !limit.isBefore(series.facts[index].GetOrder()) })
 	if index == len(series.facts) {
-		return possession{order: minOrder}, series.eviction
+		return Possession{Order: minOrder}, series.eviction
 	}
-	return possession{series.facts[index].getValue(), series.facts[index].getOrder()}, series.eviction
+	return Possession{series.facts[index].GetValue(), series.facts[index].GetOrder()}, series.eviction
 }
 
 type seriesKey struct {
-	row  *state
+	row  *State
 	kind factKind
 }
 
-func (r *resolver) getSeries(row *state, kind factKind) factSeries {
+func (r *Resolver) getSeries(row *State, kind factKind) factSeries {
 	series, found := r.series[seriesKey{row, kind}]
 	if !found {
 		if r.series == nil {
 			r.series = map[seriesKey]factSeries{}
 		}
-		series = newFactSeries(row.facts, kind)
+		series = newFactSeries(row.Facts, kind)
 		r.series[seriesKey{row, kind}] = series
 	}
 	return series
 }
 
-// possession is the result of a hand-over. An empty holder is unknown.
-type possession struct {
-	holder []byte
-	order  eventOrder
+// Possession is the result of a hand-over. An empty holder is unknown.
+type Possession struct {
+	Holder []byte
+	Order  eventOrder
 }
 
-func (p *possession) keepLater(other possession) {
-	if p.order.isBefore(other.order) {
+func (p *Possession) keepLater(other Possession) {
+	if p.Order.isBefore(other.Order) {
 		*p = other
 	}
 }
 
 // findOwnPossession returns the latest of the row's own hand-overs up to limit.
-func (s *state) findOwnPossession(limit eventOrder) possession {
-	for f := range s.facts.listFacts(handOver) {
-		if !limit.isBefore(f.getOrder()) {
-			return possession{f.getValue(), f.getOrder()}
+func (s *State) findOwnPossession(limit eventOrder) Possession {
+	for f := range s.Facts.ListFacts(HandOver) {
+		if !limit.isBefore(f.GetOrder()) {
+			return Possession{f.GetValue(), f.GetOrder()}
 		}
 	}
-	return possession{order: minOrder}
+	return Possession{Order: minOrder}
 }
 
-// findPossession returns the latest hand-over of the shipment, or of an ancestor up to the end of
+// FindPossession returns the latest hand-over of the shipment, or of an ancestor up to the end of
 // the links that lead to it. The holder is unknown if it depends on whether an erased event ended a link.
-func (r *resolver) findPossession(key string, shipment *state) possession {
+func (r *Resolver) FindPossession(key string, shipment *State) Possession {
 	r.linkedRows, shipment = nil, r.getEffectiveState(shipment)
 	latest, hasUncertainLink := r.searchHandOvers(key, shipment, false)
 	// The result is monotonic in each link's end, so the two extremes bound all other cases.
 	if hasUncertainLink {
-		if earliest, _ := r.searchHandOvers(key, shipment, true); earliest.order != latest.order {
-			latest.holder = nil
+		if earliest, _ := r.searchHandOvers(key, shipment, true); earliest.Order != latest.Order {
+			latest.Holder = nil
 		}
 	}
-	if len(latest.holder) == 0 || latest.order == shipment.findOwnPossession(maxOrder).order {
+	if len(latest.Holder) == 0 || latest.Order == shipment.findOwnPossession(maxOrder).Order {
 		r.linkedRows = nil
 	}
 	return latest
 }
 
-// searchHandOvers is one search of findPossession. With endsUncertainLinks, a link with isEndUncertain ends at its start,
+// searchHandOvers is one search of FindPossession. With endsUncertainLinks, a link with isEndUncertain ends at its start,
 // and one with isUncertain does not count.
-func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLinks bool) (_ possession, hasUncertainLink bool) {
+func (r *Resolver) searchHandOvers(key string, shipment *State, endsUncertainLinks bool) (_ Possession, hasUncertainLink bool) {
 	type ancestor struct {
 		key   string
-		state *state
+		state *State
 		limit eventOrder
 	}
 	var gaps []factGap
-	latest, limits := possession{order: minOrder}, map[string]eventOrder{}
+	latest, limits := Possession{Order: minOrder}, map[string]eventOrder{}
 	for queue := []ancestor{{key, shipment, maxOrder}}; len(queue) != 0; queue = queue[1:] {
 		current := queue[0]
 		own, eviction := r.findHandOver(current.state, current.limit, current.state != shipment)
@@ -186,9 +186,9 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 			}
 			searchedLimit, isSearched := limits[l.parentKey]
 			switch {
-			case l.end.isBefore(l.start), !latest.order.isBefore(l.end), l.isUncertain && endsUncertainLinks:
-			case l.isUnknown, len(limits) >= maxParentCount:
-				latest = possession{order: l.end}
+			case l.end.isBefore(l.start), !latest.Order.isBefore(l.end), l.isUncertain && endsUncertainLinks:
+			case l.isUnknown, len(limits) >= MaxParentCount:
+				latest = Possession{Order: l.end}
 			case !isSearched || searchedLimit.isBefore(l.end):
 				limits[l.parentKey] = l.end
 				if l.childShard != "" && !l.isUnpacked {
@@ -199,15 +199,15 @@ func (r *resolver) searchHandOvers(key string, shipment *state, endsUncertainLin
 		}
 	}
 	for _, gap := range gaps {
-		if !gap.end.isBefore(latest.order) {
-			r.incompleteKeys = append(r.incompleteKeys, gap.key)
+		if !gap.end.isBefore(latest.Order) {
+			r.IncompleteKeys = append(r.IncompleteKeys, gap.key)
 		}
 	}
 	return latest, hasUncertainLink
 }
 
 // listAncestry returns key and the keys of the shipment's current ancestors, the innermost first.
-func (r *resolver) listAncestry(key string) []string {
+func (r *Resolver) listAncestry(key string) []string {
 	keys, isListed := []string{key}, map[string]bool{key: true}
 	for index := 0; index < len(keys); index++ {
 		row := r.getState(keys[index])
@@ -228,7 +228,7 @@ func (r *resolver) listAncestry(key string) []string {
 		}
 		for _, gap := range gaps {
 			if gap.isLatest {
-				r.incompleteKeys = append(r.incompleteKeys, gap.key)
+				r.IncompleteKeys = append(r.IncompleteKeys, gap.key)
 			}
 		}
 	}
@@ -236,15 +236,15 @@ func (r *resolver) listAncestry(key string) []string {
 }
 
 // buildShipment returns the holder, the container and the last event of a row.
-func (r *resolver) buildShipment(key string, own *state) *Shipment {
+func (r *Resolver) buildShipment(key string, own *State) *Shipment {
 	shipment := &Shipment{
-		EventCount: own.eventCount, LastPosition: own.lastPosition, LastType: string(own.lastType), LastPayload: own.lastPayload.Data,
+		EventCount: own.EventCount, LastPosition: own.LastPosition, LastType: string(own.lastType), LastPayload: own.LastPayload.Data,
 	}
-	if own.eventCount != 0 {
-		shipment.LastTime = convertTime(own.lastTime)
+	if own.EventCount != 0 {
+		shipment.LastTime = ConvertTime(own.lastTime)
 	}
-	if latest := r.findPossession(key, own); len(latest.holder) != 0 {
-		shipment.Holder, shipment.HolderTime = string(latest.holder), convertTime(latest.order.time)
+	if latest := r.FindPossession(key, own); len(latest.Holder) != 0 {
+		shipment.Holder, shipment.HolderTime = string(latest.Holder), ConvertTime(latest.Order.Time)
 	}
 	links, _ := r.listLinks(key, r.getEffectiveState(own))
 	for _, l := range links {
@@ -252,7 +252,7 @@ func (r *resolver) buildShipment(key string, own *state) *Shipment {
 		if l.end == maxOrder {
 			shipment.Container, change = cmp.Or(shipment.Container, l.parentKey), l.start
 		}
-		if changeTime := convertTime(change.time); changeTime.After(shipment.ContainerTime) {
+		if changeTime := ConvertTime(change.Time); changeTime.After(shipment.ContainerTime) {
 			shipment.ContainerTime = changeTime
 		}
 	}

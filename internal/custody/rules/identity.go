@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"maps"
@@ -22,8 +22,8 @@ type linkEdge struct {
 // that shard after its position: the changed keys, the descendants that such a fact reaches, and the ancestors of both.
 func (m *Merger) ListKeysCombinedWithChanges(positions map[entry.ShardName]uint64) map[entry.ShardName]Dependencies {
 	changeTimes, parents, children := map[entry.ShardName]map[string]int64{}, map[string][]linkEdge{}, map[string][]linkEdge{}
-	r := &resolver{rows: m, keyErasures: m.keyErasures}
-	for key, row := range m.shipments {
+	r := &Resolver{Rows: m, keyErasures: m.keyErasures}
+	for key, row := range m.Shipments {
 		for _, part := range row.shardFacts {
 			if changeTime, isChanged := part.findEarliestChange(positions[part.shard], part.lastPosition); isChanged {
 				if changeTimes[part.shard] == nil {
@@ -32,12 +32,12 @@ func (m *Merger) ListKeysCombinedWithChanges(positions map[entry.ShardName]uint6
 				lowerTime(changeTimes[part.shard], key, changeTime)
 			}
 		}
-		links, gaps := r.listLinks(key, r.getEffectiveState(&row.state))
+		links, gaps := r.listLinks(key, r.getEffectiveState(&row.State))
 		for _, l := range links {
 			if len(gaps) != 0 {
 				l.end = maxOrder
 			}
-			parents[key], children[l.parentKey] = append(parents[key], linkEdge{l.parentKey, l.end.time}), append(children[l.parentKey], linkEdge{key, l.end.time})
+			parents[key], children[l.parentKey] = append(parents[key], linkEdge{l.parentKey, l.end.Time}), append(children[l.parentKey], linkEdge{key, l.end.Time})
 		}
 	}
 	dependencies := map[entry.ShardName]Dependencies{}
@@ -93,10 +93,10 @@ func (r StoredRows) ListChangedKeys(dependencies Dependencies, startPosition, en
 		if err != nil {
 			return nil, nil, err
 		}
-		changeTime, isChanged := shardFacts{r.Shard, decoded.facts, decoded.lastPosition}.findEarliestChange(startPosition, endPosition)
+		changeTime, isChanged := shardFacts{r.Shard, decoded.Facts, decoded.LastPosition}.findEarliestChange(startPosition, endPosition)
 		if isChanged && changeTime <= dependencies[epcis.NormalizeIdentifier(row.Key)] {
 			keys = append(keys, row.Key)
-		} else if decoded.lastPosition > startPosition && decoded.facts.getEvictedKinds() != 0 {
+		} else if decoded.LastPosition > startPosition && decoded.Facts.GetEvictedKinds() != 0 {
 			uncertainKeys = append(uncertainKeys, row.Key)
 		}
 	}
@@ -111,17 +111,17 @@ func (s shardFacts) findEarliestChange(startPosition, endPosition uint64) (event
 		return 0, false
 	}
 	eventTime = math.MaxInt64
-	for f := range s.facts.visitFacts {
-		switch position := f.getOrder().getPosition(); {
+	for f := range s.facts.VisitFacts {
+		switch position := f.GetOrder().GetPosition(); {
 		case position <= startPosition:
-		case f.getKind() == withdrawal:
+		case f.GetKind() == Withdrawal:
 			// Even after endPosition, it may have removed a fact from before it.
 			return math.MinInt64, true
-		case position <= endPosition && f.getStatedTime() > f.getOrder().time && s.facts.hasLooseMatch(f):
+		case position <= endPosition && f.getStatedTime() > f.GetOrder().Time && s.facts.HasLooseMatch(f):
 			// It may have changed the status of a match with an earlier order.
 			return math.MinInt64, true
 		case position <= endPosition:
-			eventTime, isChanged = min(eventTime, f.getOrder().time), true
+			eventTime, isChanged = min(eventTime, f.GetOrder().Time), true
 		}
 	}
 	return eventTime, isChanged

@@ -1,6 +1,7 @@
-package custody
+package rules
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -18,11 +19,11 @@ const MaxFactCount = 32
 type factKind uint8
 
 const (
-	// A handOver's value is the holder, or empty if that is unknown.
-	handOver factKind = iota
-	// A withdrawal remembers an error declaration, for deliveries of its event that follow it.
+	// HandOver has the holder as its value, which is empty if that is unknown.
+	HandOver factKind = iota
+	// Withdrawal remembers an error declaration, for deliveries of its event that follow it.
 	// Its value is the parent that the event names, if any.
-	withdrawal
+	Withdrawal
 	// A child's fact has the parent's key as its value. A parent's, that it was emptied, has none.
 	aggregated
 	disaggregated
@@ -30,7 +31,7 @@ const (
 	associated
 	disassociated
 	associationEmptied
-	// firstParentEvent has the address of the event that set state.mayBeParent.
+	// firstParentEvent has the address of the event that set state.MayBeParent.
 	firstParentEvent
 	// keyErasure has the address of the latest erasure of the whole key, and the log time of the last event before it. Only a history gives it.
 	keyErasure
@@ -40,8 +41,8 @@ const (
 	erasedEvent
 	// lastRepeatedPacking has the address of the latest delivery of a packing that the row had already.
 	lastRepeatedPacking
-	// evictedHolders has the distinct results of computeHolderBucket for the evicted hand-overs.
-	evictedHolders
+	// EvictedHolders has the distinct results of ComputeHolderBucket for the evicted hand-overs.
+	EvictedHolders
 	// withdrawnEvent remembers that an event was delivered which a withdrawal matches exactly.
 	withdrawnEvent
 	// These pack or unpack some of a class. The value is the parent's key.
@@ -69,7 +70,7 @@ var (
 
 // eventOrder sorts events by event time, log time and address. Times are in Unix microseconds.
 type eventOrder struct {
-	time int64
+	Time int64
 	// logTime orders events of different shards. Within a shard it agrees with address.
 	logTime int64
 	// address is position * entry.MaxEvents + index.
@@ -77,15 +78,15 @@ type eventOrder struct {
 }
 
 var (
-	minOrder = eventOrder{time: math.MinInt64}
-	maxOrder = eventOrder{time: math.MaxInt64}
+	minOrder = eventOrder{Time: math.MinInt64}
+	maxOrder = eventOrder{Time: math.MaxInt64}
 )
 
 func compareOrders(a, b eventOrder) int {
-	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.logTime, b.logTime), cmp.Compare(a.address, b.address))
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.logTime, b.logTime), cmp.Compare(a.address, b.address))
 }
 
-func (o eventOrder) getPosition() uint64 { return o.address / entry.MaxEvents }
+func (o eventOrder) GetPosition() uint64 { return o.address / entry.MaxEvents }
 
 func (o eventOrder) isBefore(other eventOrder) bool { return compareOrders(o, other) < 0 }
 
@@ -96,11 +97,11 @@ type fact []byte
 
 const factHeaderSize = 29
 
-func (f fact) getKind() factKind      { return factKind(f[0]) }
+func (f fact) GetKind() factKind      { return factKind(f[0]) }
 func (f fact) getQuantityOffset() int { return factHeaderSize + int(f[3]) }
 func (f fact) getValueOffset() int    { return f.getQuantityOffset() + int(f[4]) }
 func (f fact) getSize() int           { return f.getValueOffset() + int(binary.BigEndian.Uint16(f[1:])) }
-func (f fact) getOrder() eventOrder {
+func (f fact) GetOrder() eventOrder {
 	logTime := int64(binary.BigEndian.Uint64(f[21:]))
 	return eventOrder{min(f.getStatedTime(), logTime), logTime, binary.BigEndian.Uint64(f[13:])}
 }
@@ -109,8 +110,8 @@ func (f fact) getIdentity() identity { return decodeIdentity(f[factHeaderSize:f.
 func (f fact) getQuantity() epcis.Quantity {
 	return decodeQuantity(f[f.getQuantityOffset():f.getValueOffset()])
 }
-func (f fact) getValue() []byte { return f[f.getValueOffset():] }
-func (f fact) startsLink() bool { return f.getKind().startsLink() }
+func (f fact) GetValue() []byte { return f[f.getValueOffset():] }
+func (f fact) StartsLink() bool { return f.GetKind().startsLink() }
 
 // getDigest returns the Exact of the fact's identity.
 func (f fact) getDigest() (exact epcis.Digest) {
@@ -124,7 +125,7 @@ func (f fact) hasIdentity() bool { return int(f[3]) >= minIdentitySize }
 
 // getStatement returns the statement of the fact's event, without claims.
 func (f fact) getStatement() *statement {
-	return &statement{order: f.getOrder(), statedTime: f.getStatedTime(), identity: f.getIdentity()}
+	return &statement{order: f.GetOrder(), statedTime: f.getStatedTime(), identity: f.getIdentity()}
 }
 
 func (k factKind) startsLink() bool   { return k == aggregated || k == associated }
@@ -152,10 +153,11 @@ func appendAddressFact(buffer []byte, kind factKind, logTime int64, address uint
 	return (&statement{order: eventOrder{logTime: logTime, address: address}, statedTime: math.MinInt64}).appendFact(buffer, kind, "")
 }
 
-// factList is a concatenation of facts, the latest first.
-type factList []byte
+// FactList is a concatenation of facts, the latest first.
+type FactList []byte
 
-func (l factList) visitFacts(yield func(fact) bool) {
+// VisitFacts yields the facts, the latest first.
+func (l FactList) VisitFacts(yield func(fact) bool) {
 	for len(l) != 0 {
 		size := fact(l).getSize()
 		if !yield(fact(l[:size])) {
@@ -165,37 +167,58 @@ func (l factList) visitFacts(yield func(fact) bool) {
 	}
 }
 
-// listFacts yields the facts of one kind, the latest first.
-func (l factList) listFacts(kind factKind) iter.Seq[fact] {
+// ListFacts yields the facts of one kind, the latest first.
+func (l FactList) ListFacts(kind factKind) iter.Seq[fact] {
 	return func(yield func(fact) bool) {
-		l.visitFacts(func(f fact) bool { return f.getKind() != kind || yield(f) })
+		l.VisitFacts(func(f fact) bool { return f.GetKind() != kind || yield(f) })
 	}
 }
 
 // omitKind returns a copy without the facts of kind.
-func (l factList) omitKind(kind factKind) (remaining factList) {
-	for f := range l.visitFacts {
-		if f.getKind() != kind {
+func (l FactList) omitKind(kind factKind) (remaining FactList) {
+	for f := range l.VisitFacts {
+		if f.GetKind() != kind {
 			remaining = append(remaining, f...)
 		}
 	}
 	return remaining
 }
 
-func (l factList) hasParent() bool {
-	for f := range l.visitFacts {
-		if f.getKind().isPacking() {
+// HasParent reports whether the list has a packing, also by quantity.
+func (l FactList) HasParent() bool {
+	for f := range l.VisitFacts {
+		if f.GetKind().isPacking() {
 			return true
 		}
 	}
 	return false
 }
 
-// getEvictedKinds returns a bit for each kind of which facts were evicted.
-func (l factList) getEvictedKinds() (mask uint) {
-	for f := range l.visitFacts {
-		if f.getKind()&evictedFlag != 0 {
-			mask |= 1 << (f.getKind() &^ evictedFlag)
+// HasLinkTo reports whether a fact starts a link to parent.
+func (l FactList) HasLinkTo(parent []byte) bool {
+	for f := range l.VisitFacts {
+		if f.StartsLink() && bytes.Equal(f.GetValue(), parent) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListParents includes those of withdrawn packings, which a read at an earlier position needs.
+func (l FactList) ListParents() (parents []string) {
+	for f := range l.VisitFacts {
+		if f.StartsLink() || f.GetKind() == Withdrawal && len(f.GetValue()) != 0 {
+			parents = append(parents, string(f.GetValue()))
+		}
+	}
+	return parents
+}
+
+// GetEvictedKinds returns a bit for each kind of which facts were evicted.
+func (l FactList) GetEvictedKinds() (mask uint) {
+	for f := range l.VisitFacts {
+		if f.GetKind()&evictedFlag != 0 {
+			mask |= 1 << (f.GetKind() &^ evictedFlag)
 		}
 	}
 	return mask
@@ -203,19 +226,19 @@ func (l factList) getEvictedKinds() (mask uint) {
 
 // findEvictionOrder returns the order after which the list has exactly the key's valid facts of kind,
 // or minOrder if it has them all. Up to it, some were evicted, or may repeat an evicted or withdrawn event.
-func (l factList) findEvictionOrder(kind factKind) eventOrder {
+func (l FactList) findEvictionOrder(kind factKind) eventOrder {
 	order, maxStatedTime := minOrder, int64(math.MinInt64)
-	for f := range l.visitFacts {
-		if f.getKind() == kind|evictedFlag && order == minOrder {
-			order = f.getOrder()
+	for f := range l.VisitFacts {
+		if f.GetKind() == kind|evictedFlag && order == minOrder {
+			order = f.GetOrder()
 		}
-		if f.getKind().mayHideMatchOf(kind) {
+		if f.GetKind().mayHideMatchOf(kind) {
 			maxStatedTime = max(maxStatedTime, f.getMaxStatedTime())
 		}
 	}
-	for f := range l.listFacts(kind) {
-		if f.hasIdentity() && f.getStatedTime() <= maxStatedTime && order.isBefore(f.getOrder()) {
-			return f.getOrder()
+	for f := range l.ListFacts(kind) {
+		if f.hasIdentity() && f.getStatedTime() <= maxStatedTime && order.isBefore(f.GetOrder()) {
+			return f.GetOrder()
 		}
 	}
 	return order
@@ -223,17 +246,17 @@ func (l factList) findEvictionOrder(kind factKind) eventOrder {
 
 // mayHideMatchOf reports whether a fact of kind k replaces evicted ones that can repeat or withdraw a fact of kind.
 func (k factKind) mayHideMatchOf(kind factKind) bool {
-	return k == kind|evictedFlag || k == withdrawal|evictedFlag || k == withdrawnEvent|evictedFlag
+	return k == kind|evictedFlag || k == Withdrawal|evictedFlag || k == withdrawnEvent|evictedFlag
 }
 
 // findMaxEvictedTimes returns, for each kind, the stated time up to which its facts may have an evicted match.
-func (l factList) findMaxEvictedTimes() (times [factKindCount]int64) {
+func (l FactList) findMaxEvictedTimes() (times [factKindCount]int64) {
 	for kind := range times {
 		times[kind] = math.MinInt64
 	}
-	for f := range l.visitFacts {
-		for kind := factKind(0); f.getKind()&evictedFlag != 0 && kind < factKindCount; kind++ {
-			if f.getKind().mayHideMatchOf(kind) {
+	for f := range l.VisitFacts {
+		for kind := factKind(0); f.GetKind()&evictedFlag != 0 && kind < factKindCount; kind++ {
+			if f.GetKind().mayHideMatchOf(kind) {
 				times[kind] = max(times[kind], f.getMaxStatedTime())
 			}
 		}
@@ -243,10 +266,10 @@ func (l factList) findMaxEvictedTimes() (times [factKindCount]int64) {
 
 // getMaxStatedTime covers the facts that f replaces, or else f.
 func (f fact) getMaxStatedTime() int64 {
-	if f.getKind()&evictedFlag == 0 || len(f.getValue()) != 8 {
+	if f.GetKind()&evictedFlag == 0 || len(f.GetValue()) != 8 {
 		return f.getStatedTime()
 	}
-	return int64(binary.BigEndian.Uint64(f.getValue()))
+	return int64(binary.BigEndian.Uint64(f.GetValue()))
 }
 
 // factLimiter bounds a list that is built from the latest fact to the earliest.
@@ -262,25 +285,25 @@ type factLimiter struct {
 // limitLastFact evicts the fact that ends buffer and begins at start, if it is past maxCount.
 func (l *factLimiter) limitLastFact(buffer []byte, start int) []byte {
 	last := fact(buffer[start:])
-	kind, statedTime := last.getKind()&^evictedFlag, last.getMaxStatedTime()
-	if kind == last.getKind() && l.counts[kind] < l.maxCount {
+	kind, statedTime := last.GetKind()&^evictedFlag, last.getMaxStatedTime()
+	if kind == last.GetKind() && l.counts[kind] < l.maxCount {
 		l.counts[kind]++
 		return buffer
 	}
-	if last.getKind() == handOver {
-		l.holderBucket = computeHolderBucket(last.getValue())
+	if last.GetKind() == HandOver {
+		l.holderBucket = ComputeHolderBucket(last.GetValue())
 	}
 	if offset := l.valueOffsets[kind]; offset != 0 {
 		binary.BigEndian.PutUint64(buffer[offset:], uint64(max(statedTime, int64(binary.BigEndian.Uint64(buffer[offset:])))))
 		return buffer[:start]
 	}
 	l.valueOffsets[kind] = start + factHeaderSize
-	evicted := statement{order: last.getOrder(), statedTime: last.getStatedTime()}
+	evicted := statement{order: last.GetOrder(), statedTime: last.getStatedTime()}
 	return evicted.appendFact(buffer[:start], kind|evictedFlag, string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(statedTime))))
 }
 
 // appendMergedFacts appends the list that results from applying s to facts.
-func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCount int) []byte {
+func (s *statement) appendMergedFacts(buffer []byte, facts FactList, maxFactCount int) []byte {
 	if s.claimCount != 0 && !s.identity.isZero() {
 		s = new(s.applyExactMatches(facts))
 	}
@@ -300,12 +323,12 @@ func (s *statement) appendMergedFacts(buffer []byte, facts factList, maxFactCoun
 		pending = nil
 	}
 	var holderBuckets []byte
-	for f := range facts.visitFacts {
-		if pending != nil && f.getOrder().isBefore(s.order) {
+	for f := range facts.VisitFacts {
+		if pending != nil && f.GetOrder().isBefore(s.order) {
 			appendPending()
 		}
-		if f.getKind() == evictedHolders {
-			holderBuckets = f.getValue()
+		if f.GetKind() == EvictedHolders {
+			holderBuckets = f.GetValue()
 		} else if !s.removesFact(f) {
 			buffer = limiter.limitLastFact(append(buffer, f...), len(buffer))
 		}
@@ -320,15 +343,15 @@ func (s *statement) removesFact(f fact) bool {
 		return f.getDigest() == s.identity.Exact
 	}
 	kind := s.claims[0].kind
-	return kind == f.getKind() && (kind == erasedEvent || kind == lastRepeatedPacking)
+	return kind == f.GetKind() && (kind == erasedEvent || kind == lastRepeatedPacking)
 }
 
 // applyExactMatches returns what a row with facts keeps of s, given the earlier deliveries and declarations of its event.
-func (s *statement) applyExactMatches(facts factList) statement {
+func (s *statement) applyExactMatches(facts FactList) statement {
 	kept, isDelivered, isDeclared := *s, false, false
-	for f := range facts.visitFacts {
+	for f := range facts.VisitFacts {
 		if f.getDigest() == s.identity.Exact {
-			isDeclared, isDelivered = isDeclared || f.getKind() == withdrawal, isDelivered || f.getKind() != withdrawal
+			isDeclared, isDelivered = isDeclared || f.GetKind() == Withdrawal, isDelivered || f.GetKind() != Withdrawal
 			kept.withdrawnDetail = f.getIdentity().ListDetail
 		}
 	}

@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"maps"
@@ -33,19 +33,19 @@ type looseGroup struct {
 }
 
 // groupDeclarations returns the group of each declaration in facts.
-func groupDeclarations(facts factList) map[epcis.Digest]*looseGroup {
+func groupDeclarations(facts FactList) map[epcis.Digest]*looseGroup {
 	groups := map[epcis.Digest]*looseGroup{}
-	for f := range facts.listFacts(withdrawal) {
+	for f := range facts.ListFacts(Withdrawal) {
 		groups[f.getIdentity().Loose] = &looseGroup{isDelivered: map[epcis.Digest]bool{}, eventCounts: map[uint64]int{}, unmatched: map[uint64]bool{}, declaredRepeats: map[epcis.Digest]bool{}}
 	}
-	for f := range facts.visitFacts {
+	for f := range facts.VisitFacts {
 		event := f.getIdentity()
-		if group := groups[event.Loose]; group != nil && f.getKind() != withdrawal && !group.isDelivered[event.Exact] {
+		if group := groups[event.Loose]; group != nil && f.GetKind() != Withdrawal && !group.isDelivered[event.Exact] {
 			group.isDelivered[event.Exact] = true
 			group.eventCounts[event.Transactions]++
 		}
 	}
-	for f := range facts.listFacts(withdrawal) {
+	for f := range facts.ListFacts(Withdrawal) {
 		declaration := f.getIdentity()
 		group := groups[declaration.Loose]
 		group.declaredRepeats[declaration.deriveRepeat().Exact] = true
@@ -86,22 +86,22 @@ func (g *looseGroup) judgeEvent(event identity) (status eventStatus) {
 }
 
 // mayHaveLooseMatch reports whether applyLooseMatches can change the list.
-func (l factList) mayHaveLooseMatch() bool {
+func (l FactList) mayHaveLooseMatch() bool {
 	handOverCount, hasPlain := 0, false
-	for f := range l.visitFacts {
-		if f.getKind() == withdrawal || f.isAmbiguousRepeat() {
+	for f := range l.VisitFacts {
+		if f.GetKind() == Withdrawal || f.isAmbiguousRepeat() {
 			return true
-		} else if f.getKind() == handOver {
+		} else if f.GetKind() == HandOver {
 			handOverCount, hasPlain = handOverCount+1, hasPlain || f.getIdentity().isPlain
 		}
 	}
 	return hasPlain && handOverCount > 1
 }
 
-// hasLooseMatch reports whether another event or a declaration in the list has the Identity.Loose of f.
-func (l factList) hasLooseMatch(f fact) bool {
+// HasLooseMatch reports whether another event or a declaration in the list has the Identity.Loose of f.
+func (l FactList) HasLooseMatch(f fact) bool {
 	if event := f.getIdentity(); !event.isZero() {
-		for other := range l.visitFacts {
+		for other := range l.VisitFacts {
 			if other.getStatedTime() == f.getStatedTime() && other.getDigest() != event.Exact && other.getIdentity().Loose == event.Loose {
 				return true
 			}
@@ -112,21 +112,21 @@ func (l factList) hasLooseMatch(f fact) bool {
 
 // applyLooseMatches returns the facts that count in an answer: without those that a loose match withdraws or repeats, and with the uncertain
 // ones as appendUncertainFact gives them. It keeps a fact whose group may have evicted members, which findEvictionOrder then covers.
-func applyLooseMatches(facts factList) factList {
+func applyLooseMatches(facts FactList) FactList {
 	groups, maxEvictedTimes := groupDeclarations(facts), facts.findMaxEvictedTimes()
 	// hasPlainDelivery has the Loose of each hand-over so far, and whether any with it was plain.
 	hasPlainDelivery := map[epcis.Digest]bool{}
-	parts := slices.Collect(facts.visitFacts)
+	parts := slices.Collect(facts.VisitFacts)
 	for index, f := range slices.Backward(parts) {
-		kind, event := f.getKind(), f.getIdentity()
-		if event.isZero() || kind == withdrawal || kind == withdrawnEvent || kind >= factKindCount || f.getStatedTime() <= maxEvictedTimes[kind] {
+		kind, event := f.GetKind(), f.getIdentity()
+		if event.isZero() || kind == Withdrawal || kind == withdrawnEvent || kind >= factKindCount || f.getStatedTime() <= maxEvictedTimes[kind] {
 			continue
 		}
 		status := groups[event.Loose].judgeEvent(event)
 		if event.isAmbiguousRepeat && status == eventValid {
 			status = eventWithdrawn
 		}
-		if kind == handOver && status != eventWithdrawn {
+		if kind == HandOver && status != eventWithdrawn {
 			isPlain, isRepeated := hasPlainDelivery[event.Loose]
 			if hasPlainDelivery[event.Loose] = isPlain || event.isPlain; isRepeated && (isPlain || event.isPlain) && status == eventValid {
 				status = eventWithdrawn
@@ -139,19 +139,19 @@ func applyLooseMatches(facts factList) factList {
 			parts[index] = appendUncertainFact(nil, f)
 		}
 	}
-	return factList(slices.Concat(parts...))
+	return FactList(slices.Concat(parts...))
 }
 
 // appendUncertainFact appends the fact that stands for f if its event may be withdrawn. It keeps
 // every container's holds, and makes a holder unknown that depends on the event.
 func appendUncertainFact(buffer []byte, f fact) []byte {
-	kind, uncertain := f.getKind(), f.getStatement()
+	kind, uncertain := f.GetKind(), f.getStatement()
 	uncertain.identity.isUncertain, uncertain.quantity = true, f.getQuantity()
 	switch {
-	case kind == handOver:
-		return uncertain.appendFact(buffer, handOver, "")
+	case kind == HandOver:
+		return uncertain.appendFact(buffer, HandOver, "")
 	case kind != repeatedLink && !kind.isPacking():
 		kind |= uncertainEndFlag
 	}
-	return uncertain.appendFact(buffer, kind, string(f.getValue()))
+	return uncertain.appendFact(buffer, kind, string(f.GetValue()))
 }

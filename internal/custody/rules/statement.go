@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"strconv"
@@ -8,7 +8,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
-	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // statement is what the payload of one event says about its key.
@@ -42,15 +41,15 @@ func (s *statement) addClaim(kind factKind, value string) {
 	s.claimCount++
 }
 
-func (s *statement) isWithdrawal() bool { return s.claims[0].kind == withdrawal }
+func (s *statement) isWithdrawal() bool { return s.claims[0].kind == Withdrawal }
 
 // setEventTime ignores an eventTime after the log's, which would outrank hand-overs yet to happen.
 func (s *statement) setEventTime(eventTime time.Time) {
 	s.statedTime = eventTime.UnixMicro()
-	s.order.time = min(s.order.time, s.statedTime)
+	s.order.Time = min(s.order.Time, s.statedTime)
 }
 
-func parseStatement(event *view.Event) (s statement) {
+func parseStatement(event *Event) (s statement) {
 	logTime := event.Timestamp.UnixMicro()
 	s.order, s.statedTime = eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, logTime
 	if event.IsErased {
@@ -112,7 +111,7 @@ func parseHolder(payload []byte) (holder, eventTime string) {
 
 func (s *statement) addClaims(facts *epcis.Facts) {
 	if facts.Holder != "" {
-		s.addClaim(handOver, facts.Holder)
+		s.addClaim(HandOver, facts.Holder)
 	}
 	kinds := aggregation
 	if facts.IsAssociation {
@@ -131,6 +130,6 @@ func (s *statement) addClaims(facts *epcis.Facts) {
 	}
 	if facts.IsErrorDeclaration && s.claimCount != 0 {
 		s.claimCount = 0
-		s.addClaim(withdrawal, facts.Container)
+		s.addClaim(Withdrawal, facts.Container)
 	}
 }

@@ -1,4 +1,4 @@
-package custody
+package rules
 
 import (
 	"encoding/binary"
@@ -7,7 +7,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
-	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 // While a key has MaxHoldCount open holds, a further one opens the hold OverflowHoldName instead.
@@ -46,18 +45,19 @@ func ParseHoldType(eventType string) (name string, change HoldChange) {
 }
 
 // applyHoldEvent returns the encoded holds after event, in the order in which they were opened.
-func applyHoldEvent(encoded []byte, event *view.Event) []byte {
+func applyHoldEvent(encoded []byte, event *Event) []byte {
 	name, change := ParseHoldType(event.Type)
 	if change == 0 {
 		return encoded
 	}
-	holds, _ := holdtype.ApplyChange(decodeHolds(encoded, ""), name, change, func(hold Hold) string { return hold.Name }, func(name string) Hold {
+	holds, _ := holdtype.ApplyChange(DecodeHolds(encoded, ""), name, change, func(hold Hold) string { return hold.Name }, func(name string) Hold {
 		return Hold{Name: name, Position: event.Position, Time: event.Timestamp, Grant: event.Grant, Subject: event.Subject, Issuers: event.Issuers}
 	})
-	return encodeHolds(holds)
+	return EncodeHolds(holds)
 }
 
-func encodeHolds(holds []Hold) (buffer []byte) {
+// EncodeHolds is the inverse of DecodeHolds.
+func EncodeHolds(holds []Hold) (buffer []byte) {
 	for _, hold := range holds {
 		buffer = binary.AppendUvarint(codec.AppendBytes(buffer, hold.Name), hold.Position)
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(hold.Time.UnixMicro())), hold.Grant)
@@ -68,11 +68,11 @@ func encodeHolds(holds []Hold) (buffer []byte) {
 	return buffer
 }
 
-// decodeHolds decodes the holds of the row of key.
-func decodeHolds(encoded []byte, key string) (holds []Hold) {
+// DecodeHolds decodes the holds of the row of key.
+func DecodeHolds(encoded []byte, key string) (holds []Hold) {
 	for input := codec.NewReader(encoded); input.HasMore() && input.GetError() == nil; {
 		holds = append(holds, Hold{
-			Name: input.ReadString(), Key: key, Position: input.ReadUvarint(), Time: convertTime(int64(input.ReadUvarint())),
+			Name: input.ReadString(), Key: key, Position: input.ReadUvarint(), Time: ConvertTime(int64(input.ReadUvarint())),
 			Grant: input.ReadUvarint(), Subject: input.ReadString(),
 			Issuers: codec.ReadList(&input, entry.MaxDepth+1, func(input *codec.Reader) entry.Issuer {
 				return entry.Issuer{Grant: input.ReadUvarint(), Subject: input.ReadString()}
@@ -82,4 +82,5 @@ func decodeHolds(encoded []byte, key string) (holds []Hold) {
 	return holds
 }
 
-func convertTime(unixMicroseconds int64) time.Time { return time.UnixMicro(unixMicroseconds).UTC() }
+// ConvertTime returns a time in UTC.
+func ConvertTime(unixMicroseconds int64) time.Time { return time.UnixMicro(unixMicroseconds).UTC() }

@@ -1,0 +1,109 @@
+// Package rules reduces events to the rows of the custody view, and combines rows into answers. It does no I/O, so that
+// the view and the check of an erasure run the same code. docs/custody.md states the rules.
+package rules
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/storedpayload"
+)
+
+// Event has the fields of view.Event, so that a pointer to one converts to the other.
+type Event struct {
+	Key              []byte
+	Type             string
+	Payload          []byte
+	Position         uint64
+	Index            int
+	Timestamp        time.Time
+	Grant            uint64
+	Subject          string
+	Issuers          []entry.Issuer
+	IsErased         bool
+	FollowsRetention bool
+}
+
+// These are the log times for which a row without an open hold is kept after its latest event.
+// The row of a shipment that has neither ended nor left is kept.
+const (
+	// EndedRetention applies after a type that ends a shipment, such as delivered. It is the shortest.
+	EndedRetention = 24 * time.Hour
+	// DepartedRetention applies after a type with which a shipment leaves, such as departing.
+	DepartedRetention = 14 * 24 * time.Hour
+)
+
+// Reduce returns the state after event, with up to maxFactCount facts of each kind. It never fails for a state that it
+// wrote, and the limits on holds and facts bound a state's size. No payload can therefore make a view skip a hold.
+func Reduce(encoded []byte, event *Event, maxFactCount int) ([]byte, error) {
+	current, err := DecodeState(encoded)
+	if err != nil {
+		return nil, err
+	}
+	parsed := parseStatement(event)
+	isFirstParentEvent := current.updateHeader(event, &parsed)
+	if parsed.claimCount != 0 && !parsed.identity.isZero() {
+		current.Facts = parsed.addAmbiguousRepeat(current.Facts, maxFactCount)
+	}
+	// The new state goes behind the old one, which current still refers to.
+	buffer := parsed.appendMergedFacts(current.AppendHeader(encoded), current.Facts, maxFactCount)
+	if isFirstParentEvent {
+		buffer = appendAddressFact(buffer, firstParentEvent, parsed.order.logTime, parsed.order.address)
+	}
+	return buffer[len(encoded):], nil
+}
+
+// updateHeader applies event to all fields but facts, which may then alias it.
+func (s *State) updateHeader(event *Event, parsed *statement) (isFirstParentEvent bool) {
+	if _, change := ParseHoldType(event.Type); change != 0 {
+		s.Holds = applyHoldEvent(s.Holds, event)
+		if event.FollowsRetention {
+			// A view that has removed the row starts with this phase.
+			s.phase = phasePresent
+		}
+	} else {
+		s.phase = parsePhase(event.Type)
+		s.updatePhaseTimes(event, parsed)
+	}
+	isFirstParentEvent = parsed.isParent && !s.MayBeParent
+	s.MayBeParent = s.MayBeParent || parsed.isParent
+	if !event.IsErased {
+		s.EventCount++
+		s.LastPosition, s.lastTime = event.Position, event.Timestamp.UnixMicro()
+		// The type is only read, and a conversion would allocate.
+		s.lastType, s.LastPayload = unsafe.Slice(unsafe.StringData(event.Type), len(event.Type)), storedpayload.Field{Data: event.Payload}
+	}
+	return isFirstParentEvent
+}
+
+// phase says whether a shipment has left or ended. It depends only on event types, which survive erasure.
+type phase uint8
+
+const (
+	phasePresent phase = iota
+	phaseDeparted
+	phaseEnded
+)
+
+// parsePhase returns the phase after an event other than a hold or a release, which do not move a shipment.
+func parsePhase(eventType string) phase {
+	switch eventType {
+	case "delivered", "decommissioning", "destroying":
+		return phaseEnded
+	case "departing", "shipping", "consigning", "departed", "gate_out":
+		return phaseDeparted
+	}
+	return phasePresent
+}
+
+// GetRetention is the view.Definition's GetRetention.
+func GetRetention(encoded []byte, _ string) time.Duration {
+	switch current, hasOpenHold := readRetentionFields(encoded); {
+	case hasOpenHold, current == phasePresent:
+		return 0
+	case current == phaseDeparted:
+		return DepartedRetention
+	}
+	return EndedRetention
+}
