@@ -159,6 +159,7 @@ func TestRehearsedUpgradeOnlyReadsTheStoreThoughItsRecoveryReadNoOwner(t *testin
 	requireReadOnlyStore(t, cluster, store, expected)
 }
 
+// recoverFromBackup gives up what the store has beyond backup.
 func recoverFromBackup(t *testing.T, cluster *harness.Cluster, backup string) {
 	t.Helper()
 	for _, process := range cluster.Nodes {
@@ -166,9 +167,7 @@ func recoverFromBackup(t *testing.T, cluster *harness.Cluster, backup string) {
 	}
 	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0])).RequireExitCode(t, 0)
 	cluster.MustStart(cluster.Nodes...)
-	harness.WaitUntil(t, "the country resumes", func() bool {
-		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backup, "heads")).ExitCode == 0
-	})
+	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
 }
 
 func TestRecoveryFollowsTheEpochThatOnlyTheStoreRecords(t *testing.T) {

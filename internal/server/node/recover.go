@@ -16,27 +16,27 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-// buildRecoveryRequest verifies message, and completes it with the other nodes' statuses.
-func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (*replica.RecoveryRequest, error) {
+// buildRecoveryRequest verifies message, and completes it with the other nodes' statuses, which it also returns.
+func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (*replica.RecoveryRequest, nodeStatuses, error) {
 	request := replica.RecoveryRequest{AcceptsLossAfterHeads: len(message.Heads) > 0, AcceptLossAfter: message.AcceptLossAfter}
 	for _, name := range message.LostNodes {
 		number, err := resolveLostNode(n.registry.GetVersion().State, name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		request.LostNodes = append(request.LostNodes, number)
 	}
 	version, statuses, err := n.waitForLongestRegistry(ctx, request.LostNodes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := n.checkRegistryCopies(version, statuses, hosted.GetName(), request); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Epoch = n.planEpoch(ctx, hosted, statuses, request)
 	request.DefersInheritedEntries = request.Epoch != nil || version.GetFeatureLevel() >= entry.KindEpoch.GetFeatureLevel()
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, note := range message.Heads {
 		head, err := proof.ParseHead(note)
@@ -44,20 +44,20 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 			err = version.VerifyHead(hosted.GetName(), head)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("verify the head of shard %s of size %d: %w", hosted.GetName(), head.Size, err)
+			return nil, nil, fmt.Errorf("verify the head of shard %s of size %d: %w", hosted.GetName(), head.Size, err)
 		}
 		request.Heads = append(request.Heads, head)
 	}
-	return &request, nil
+	return &request, statuses, nil
 }
 
 // recoverShard resumes a shard from this node's replica, and returns the plan that it has applied.
 func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (*recovery.Plan, error) {
-	request, registryCopy, err := n.prepareRecovery(ctx, hosted, message)
+	request, nodeEvidence, err := n.prepareRecovery(ctx, hosted, message)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := hosted.Recover(ctx, *request, registryCopy, nil)
+	plan, err := hosted.Recover(ctx, *request, nodeEvidence, nil)
 	if !errors.Is(err, recovery.ErrNeedsSalvage) {
 		return plan, err
 	}
@@ -68,7 +68,7 @@ func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *a
 	}); err != nil {
 		return nil, err
 	}
-	_, err = reopened.Recover(ctx, *request, registryCopy, plan)
+	_, err = reopened.Recover(ctx, *request, nodeEvidence, plan)
 	return plan, err
 }
 

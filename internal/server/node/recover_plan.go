@@ -2,10 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -16,18 +20,31 @@ import (
 )
 
 // prepareRecovery returns the arguments of hosted's Recover and PlanRecovery. A registry must reach the head of the node's copy.
-func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (*replica.RecoveryRequest, *recovery.RegistryCopy, error) {
-	request, err := n.buildRecoveryRequest(ctx, hosted, message)
-	if err != nil || !hosted.GetName().IsRegistry() {
-		return request, nil, err
+func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (_ *replica.RecoveryRequest, evidence recovery.NodeEvidence, _ error) {
+	request, statuses, err := n.buildRecoveryRequest(ctx, hosted, message)
+	if err != nil {
+		return nil, evidence, err
+	}
+	if evidence.MissingStoreErr = n.checkPeerStores(statuses); !hosted.GetName().IsRegistry() {
+		return request, evidence, nil
 	}
 	version := n.registry.GetVersion()
-	registryCopy := &recovery.RegistryCopy{Records: storage.Copy{Records: n.registry.GetStore()}, TrustedSets: version.ListSetDigests()}
+	evidence.RegistryCopy = &recovery.RegistryCopy{Records: storage.Copy{Records: n.registry.GetStore()}, TrustedSets: append(version.ListSetDigests(), n.config.TrustedReplicaSets...)}
 	if version.Size > 0 {
-		registryCopy.Head, err = proof.ParseHead(version.Note)
-		request.Heads = append(request.Heads, registryCopy.Head)
+		evidence.RegistryCopy.Head, err = proof.ParseHead(version.Note)
+		request.Heads = append(request.Heads, evidence.RegistryCopy.Head)
 	}
-	return request, registryCopy, err
+	return request, evidence, err
+}
+
+// checkPeerStores fails if this node has no object store, but another has. Nodes of feature level 1 do not report that.
+func (n *Node) checkPeerStores(statuses nodeStatuses) error {
+	for _, number := range slices.Sorted(maps.Keys(statuses)) {
+		if status := statuses[number]; n.objects == nil && status.GetMaxFeatureLevel() > uint32(entry.FeatureLevelInitial) && !status.LacksObjectStore {
+			return fmt.Errorf("node %s has an object_store, which node.json of %s lacks; add it there and restart that node", status.NodeName, n.config.Name)
+		}
+	}
+	return nil
 }
 
 // PlanRecovery implements apiconnect.AdminServiceHandler.
@@ -36,11 +53,11 @@ func (s *adminService) PlanRecovery(ctx context.Context, message *connect.Reques
 	if err != nil {
 		return nil, err
 	}
-	request, registryCopy, err := (*Node)(s).prepareRecovery(ctx, hosted, message.Msg.Recovery)
+	request, nodeEvidence, err := (*Node)(s).prepareRecovery(ctx, hosted, message.Msg.Recovery)
 	if err != nil {
 		return nil, err
 	}
-	plan, refusal := hosted.PlanRecovery(ctx, *request, registryCopy)
+	plan, refusal := hosted.PlanRecovery(ctx, *request, nodeEvidence)
 	if plan == nil {
 		return nil, refusal
 	}

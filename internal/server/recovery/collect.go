@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +10,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -28,6 +27,9 @@ type Input struct {
 	Store   *storage.ShardStore
 	// VerifyHead fails unless a majority of the shard's replicas has signed a head from the object store.
 	VerifyHead func(proof.Head) error
+	// Registry is the node's present one.
+	Registry *registry.State
+	NodeEvidence
 
 	// Genesis is the encoded entry that the registry holds.
 	Genesis []byte
@@ -36,8 +38,6 @@ type Input struct {
 	SalvagedPeers []SalvagedPeer
 	// ListProposed, unless nil, is the argument of a RepairFromProposals that failed.
 	ListProposed ProposalLister
-	// RegistryCopy is nil unless the shard is a registry.
-	RegistryCopy *RegistryCopy
 	// Begun, unless nil, is the plan that Apply has begun with. No object that has become readable since then changes it.
 	Begun *Plan
 
@@ -45,6 +45,14 @@ type Input struct {
 	IsSoleReplica bool
 	// MaxReplayedRecords is the lag above which a peer starts from a checkpoint.
 	MaxReplayedRecords uint64
+}
+
+// NodeEvidence is the part of Input that the node has, and its replica has not.
+type NodeEvidence struct {
+	// RegistryCopy is nil unless the shard is a registry.
+	RegistryCopy *RegistryCopy
+	// MissingStoreErr, unless nil, names a peer that has an object store which this node lacks.
+	MissingStoreErr error
 }
 
 // Review is the Raft log with all its entries applied, and the peers' answers. [replica.RecoveryReview] implements it.
@@ -80,6 +88,8 @@ type collector struct {
 	getObjects func() (objectListing, error)
 	// salvagedChain is nil unless there are salvaged records that no applied one contradicts.
 	salvagedChain *chain
+	// ignoresLocalRecords means that Store serves only to read objects.
+	ignoresLocalRecords bool
 }
 
 // Collect returns the Evidence for Decide. It changes no record, row or state file.
@@ -89,14 +99,19 @@ func Collect(ctx context.Context, input Input) (*Evidence, error) {
 	for _, head := range input.Request.Heads {
 		c.sizes = append(c.sizes, head.Size)
 	}
-	slices.Sort(c.sizes)
 	c.getObjects = sync.OnceValues(func() (objectListing, error) {
 		if input.RegistryCopy != nil {
 			return nil, nil
 		}
 		return listObjects(ctx, input.Store.GetCurrentLog())
 	})
-	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review, Applied: c.buildLoggedHistory(input.Applied)}
+	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review}
+	// Decide refers any other node to the one with the most recent log.
+	if input.Review.CheckLogRecency() == nil || input.Store.GetSalvagedPosition() > applied {
+		evidence.Store = c.collectStoreContent(ctx)
+	}
+	c.sizes = slices.Sorted(slices.Values(append(c.sizes, evidence.Store.listComparedSizes()...)))
+	evidence.Applied = c.buildLoggedHistory(input.Applied)
 	if input.Store.GetSalvagedPosition() > applied {
 		evidence.Salvaged = c.collectSalvagedRecords(ctx)
 		if end := input.Store.ReadRetainedEnd(); end.Position > applied && end.Position <= logged.GetPosition() {
@@ -290,14 +305,7 @@ func clipRepairs(repairs []Repair, last batch.Anchor) (clipped []Repair) {
 
 func (c *collector) addExtensions(ctx context.Context, prefix *Prefix) {
 	if c.RegistryCopy == nil {
-		var unusable []archive.UnusableObject
-		prefix.Extensions, unusable = c.findStoreExtensions(ctx, prefix)
-		// An unusable chunk is harmless only if no history lacks its positions.
-		end := prefix.Position
-		if len(prefix.Extensions) > 0 {
-			end = slices.MinFunc(prefix.Extensions, func(a, b Extension) int { return cmp.Compare(a.Position, b.Position) }).Position
-		}
-		prefix.StoreErr = joinErrorsAfter(unusable, end)
+		prefix.Extensions, prefix.Unusable = c.findStoreExtensions(ctx, prefix)
 	} else if size := c.RegistryCopy.Head.Size; size > prefix.Position {
 		if extension, err := c.extendByRegistryCopy(ctx, prefix.History); err != nil {
 			prefix.RegistryErr = fmt.Errorf("continue the replica of %s from the node's copy of size %d: %w", c.Request.Shard, size, err)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,7 +23,12 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	extensionErr := d.selectExtension(plan)
 	plan.DiscardedPosition = d.findDiscardedPosition(plan)
 	recencyErr := d.checkRecency(plan)
-	lossErr := cmp.Or(d.checkSalvagedLoss(plan), recencyErr, extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan))
+	salvageErr := d.checkSalvagedLoss(plan)
+	if refusal := entry.AsError(salvageErr); refusal != nil && recencyErr == nil && extensionErr != nil {
+		// The position that accepts one loss also accepts the other.
+		salvageErr = entry.Errorf(refusal.Code, "%s; but %s", refusal.Message, entry.AsError(extensionErr).Message)
+	}
+	lossErr := cmp.Or(salvageErr, recencyErr, extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan))
 	if recencyErr != nil {
 		return nil, cmp.Or(d.Survey.CheckAnswers(), lossErr)
 	}
@@ -85,52 +91,30 @@ func (d *decision) canKeepLaterEpoch() bool {
 	return d.Salvaged.LogLink != LinkEqual && d.Log.EpochNumber > max(d.Salvaged.Prefix.EpochNumber, d.Applied.EpochNumber)
 }
 
-// selectExtension adds the continuation of plan.Local that heads and epochs leave. It fails if that takes a choice that the request does not make.
+// selectExtension adds the continuation of plan.Local that chooseHistory selects, and returns its conflict.
 func (d *decision) selectExtension(plan *Plan) error {
-	heads := d.request.Heads
-	isBeyond := func(history History) func(proof.Head) bool {
-		return func(head proof.Head) bool { return head.Size > history.Position }
-	}
-	if plan.Local.RegistryErr != nil && slices.ContainsFunc(heads, isBeyond(plan.History)) {
+	if plan.Local.RegistryErr != nil && !plan.reachesHeads(d.request.Heads) {
 		return plan.Local.RegistryErr
 	}
-	candidates := slices.DeleteFunc(slices.Clone(plan.Local.Extensions), func(extension Extension) bool {
-		if extension.IsRegistryCopy || !extension.contradicts(plan.History) {
-			return extension.Position <= plan.Position || extension.contradictsHeads(heads)
-		}
-		return extension.EpochNumber < plan.EpochNumber || extension.contradictsHeads(heads)
+	// Damage can hide a root of the log that its repaired prefix has.
+	local := plan.History
+	local.Roots = maps.Clone(plan.Local.Roots)
+	maps.Copy(local.Roots, plan.Roots)
+	extensions := slices.DeleteFunc(slices.Clone(plan.Local.Extensions), func(extension Extension) bool {
+		return extension.Position <= plan.Position && (extension.IsRegistryCopy || !extension.contradicts(local))
 	})
-	if len(candidates) == 0 {
-		return nil
-	}
-	lacksHead := func(extension Extension) bool { return slices.ContainsFunc(heads, isBeyond(extension.History)) }
-	if complete := slices.DeleteFunc(slices.Clone(candidates), lacksHead); len(complete) > 0 {
-		candidates = complete
-	}
-	latest := slices.MaxFunc(candidates, func(a, b Extension) int { return cmp.Compare(a.EpochNumber, b.EpochNumber) })
-	candidates = slices.DeleteFunc(candidates, func(extension Extension) bool { return extension.EpochNumber < latest.EpochNumber })
-
-	var positions []uint64
-	for _, candidate := range candidates {
-		positions = append(positions, candidate.Position)
-	}
-	if !latest.IsRegistryCopy && latest.EpochNumber == plan.EpochNumber && !plan.contradictsHeads(heads) &&
-		!slices.ContainsFunc(candidates, func(extension Extension) bool { return !extension.contradicts(plan.History) }) {
-		positions = append(positions, plan.Position)
-	}
-	index := 0
-	if len(positions) > 1 {
-		index = slices.IndexFunc(positions, d.request.AcceptsLossAfter)
-		if index < 0 || slices.Contains(positions[index+1:], positions[index]) {
-			return entry.Errorf(entry.CodeForkDetected, "the object store and node %s hold histories that fork after position %d, and end at positions %v; "+
-				"give a head of the current one with --head, move the other's objects away, or keep one with --accept-loss-after %s=POSITION",
-				d.NodeName, plan.Local.Position, positions, d.request.Shard)
+	candidates := []History{local}
+	store := StoreContent{d.Store.OwnerEpoch, slices.Clone(d.Store.Histories), slices.Concat(plan.Local.Unusable, d.Store.Unusable)}
+	for _, extension := range extensions {
+		if candidates = append(candidates, extension.History); !extension.IsRegistryCopy {
+			store.Histories = append(store.Histories, extension.History)
 		}
 	}
-	if index < len(candidates) {
-		plan.Extension, plan.History = &candidates[index], candidates[index].History
+	chosen := chooseHistory(candidates, &store, d.request)
+	if plan.StoreErr, plan.StoredPosition = chosen.unusable, chosen.lostPosition; chosen.index > 0 {
+		plan.Extension, plan.History = &extensions[chosen.index-1], candidates[chosen.index]
 	}
-	return nil
+	return chosen.conflict
 }
 
 func (d *decision) findDiscardedPosition(plan *Plan) uint64 {
@@ -168,7 +152,7 @@ func (d *decision) checkSalvagedLoss(plan *Plan) error {
 	} else if salvaged.HasUnlinkedBackfill {
 		conflict = " only with unapplied entries that may replace the records of an unfinished backfill"
 	}
-	reachesHeads := d.request.AcceptsLossAfterHeads && !slices.ContainsFunc(d.request.Heads, func(head proof.Head) bool { return head.Size > plan.Position })
+	reachesHeads := d.request.AcceptsLossAfterHeads && plan.reachesHeads(d.request.Heads)
 	if plan.Position >= salvaged.LastPosition && conflict == "" && (plan.KeepsLog() || reachesHeads) {
 		return nil
 	}
@@ -208,10 +192,11 @@ func (d *decision) checkWithPeers(plan *Plan) error {
 // checkObjectStore returns lossErr, extended by what the object store may hold beyond plan. Heads accept only the loss of
 // records that no longer exist, so they do not suffice then.
 func (d *decision) checkObjectStore(plan *Plan, lossErr error) error {
-	if plan.Local.StoreErr == nil || d.request.AcceptsLossAfter(plan.Position) || lossErr == nil && !d.request.AcceptsLossAfterHeads {
+	if plan.StoreErr == nil || d.request.AcceptsLossAfter(plan.Position) || lossErr == nil && !d.request.AcceptsLossAfterHeads {
 		return lossErr
 	}
-	problem := fmt.Sprintf("the object store may hold receipts after position %d that node %s cannot use: %v; first repair the store", plan.Position, d.NodeName, plan.Local.StoreErr)
+	problem := fmt.Sprintf("the object store may hold receipts after position %d that node %s cannot use: %v; first repair the store, "+
+		"or if its registry is longer than the nodes' run `chainlog restore --from-store` on one that is stopped and empty", plan.Position, d.NodeName, plan.StoreErr)
 	if refusal := entry.AsError(lossErr); refusal != nil {
 		return entry.Errorf(refusal.Code, "%s; but %s", refusal.Message, problem)
 	}

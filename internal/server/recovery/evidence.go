@@ -9,9 +9,12 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -30,6 +33,8 @@ type Evidence struct {
 	Salvaged *SalvagedRecords
 	// UnlinkedPeers names the nodes that have set aside a position of an unapplied entry, and do not show that entry there.
 	UnlinkedPeers []string
+	// Store omits what only a Prefix shows: its Extensions and Unusable objects.
+	Store StoreContent
 }
 
 // Survey judges a history by the other replicas' answers, without I/O.
@@ -54,12 +59,35 @@ type History struct {
 	// Roots maps sizes to Merkle roots. It has those of the known heads, the peers and the other histories.
 	Roots map[uint64]entry.Hash
 
-	state *verifier.Verifier
+	epochs []entry.Epoch
+	state  *verifier.Verifier
 }
 
 func newHistory(state *verifier.Verifier, roots map[uint64]entry.Hash) History {
 	roots[state.GetPosition()] = state.ComputeRoot()
-	return History{Position: state.GetPosition(), ChainHash: state.GetChainHash(), EpochNumber: state.GetEpochNumber(), Roots: roots, state: state}
+	return History{Position: state.GetPosition(), ChainHash: state.GetChainHash(), EpochNumber: state.GetEpochNumber(), Roots: roots, epochs: state.ListEpochs(), state: state}
+}
+
+// includes reports whether h is known to have all records of other.
+func (h History) includes(other History) bool {
+	root, isKnown := h.Roots[other.Position]
+	return other.Position == 0 || other.Position <= h.Position && isKnown && root == other.Roots[other.Position]
+}
+
+// findEpochEnd returns the prefix of h at which a later epoch follows the one with number. It has only its last root.
+func (h History) findEpochEnd(number uint64) (_ History, isFound bool) {
+	var previousNumber uint64
+	for _, epoch := range h.epochs {
+		if previousNumber == number {
+			return History{Position: epoch.BaseSize, EpochNumber: number, Roots: map[uint64]entry.Hash{epoch.BaseSize: epoch.BaseRoot}}, true
+		}
+		previousNumber = epoch.Number
+	}
+	return History{}, false
+}
+
+func (h History) reachesHeads(heads []proof.Head) bool {
+	return !slices.ContainsFunc(heads, func(head proof.Head) bool { return head.Size > h.Position })
 }
 
 // contradicts reports whether neither history continues the other.
@@ -89,8 +117,8 @@ type Prefix struct {
 	DamagedPosition uint64
 	// Extensions are the longest continuations of the prefix that the node can read elsewhere.
 	Extensions []Extension
-	// StoreErr, unless nil, is why the object store may hold a continuation that Extensions lacks.
-	StoreErr error
+	// Unusable describes the objects that may hold a continuation which Extensions lacks.
+	Unusable []archive.UnusableObject
 	// RegistryErr, unless nil, is why the node's longer copy of the registry is not among Extensions.
 	RegistryErr error
 

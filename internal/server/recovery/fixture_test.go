@@ -155,6 +155,7 @@ func (n *testNode) planRecovery(request replica.RecoveryRequest) (*Plan, error) 
 	evidence, err := Collect(n.t.Context(), Input{
 		NodeName: "nl-1", Request: request, Review: testReview{n}, Applied: n.getApplied(), Store: n.shard,
 		VerifyHead: func(head proof.Head) error { return n.history.Country.GetRegistry().VerifyHead(n.history.Name, head) },
+		Registry:   n.history.Country.GetRegistry(),
 		Genesis:    n.history.GetRecord(1).Data, Peers: n.peers, SalvagedPeers: n.salvagedPeers, Begun: n.begun, MaxReplayedRecords: math.MaxUint64,
 	})
 	testutil.RequireNoError(n.t, err)

@@ -79,18 +79,6 @@ func (c *collector) findStoreExtensions(ctx context.Context, prefix *Prefix) (ex
 	return removeContinuedExtensions(extensions), append(unusable, unusableTails...)
 }
 
-// joinErrorsAfter describes those of objects that may hold records after position.
-func joinErrorsAfter(objects []archive.UnusableObject, position uint64) error {
-	const maxDescribedCount = 5
-	var failures []error
-	for _, object := range objects {
-		if object.LastPosition > position && len(failures) < maxDescribedCount {
-			failures = append(failures, object.Err)
-		}
-	}
-	return errors.Join(failures...)
-}
-
 // followObjects returns the longest sequences of objects that continue prefix, and completes tails.
 func (c *collector) followObjects(ctx context.Context, prefix *Prefix, objects objectListing, tails []*tailCandidate) (ends []Extension, storeErr error) {
 	log, lastPosition := prefix.chain.log, uint64(0)
@@ -99,7 +87,7 @@ func (c *collector) followObjects(ctx context.Context, prefix *Prefix, objects o
 	} else if len(objects) > 0 {
 		lastPosition = log.GetSegmentRange(slices.Max(slices.Collect(maps.Keys(objects)))).To
 	}
-	if len(objects) > 0 && lastPosition > prefix.Position && c.Store.GetFirstPosition() > entry.GenesisPosition {
+	if len(objects) > 0 && lastPosition > prefix.Position && !c.ignoresLocalRecords && c.Store.GetFirstPosition() > entry.GenesisPosition {
 		return nil, fmt.Errorf("it has objects up to position %d, which a replica cannot add during its backfill", lastPosition)
 	}
 	for pending := []Extension{{History: prefix.History, Source: objectStoreName}}; len(pending) > 0; {
@@ -118,7 +106,7 @@ func (c *collector) followObjects(ctx context.Context, prefix *Prefix, objects o
 				break
 			}
 			candidate := storage.ExcludedObject{BasePosition: current.Position, BaseChainHash: current.ChainHash, LastChainHash: generations[0].LastChainHash}
-			if c.Store.IsObjectExcluded(candidate) {
+			if c.isExcluded(candidate) {
 				continue
 			}
 			if extended, err := c.extendByAnyObject(ctx, prefix.chain, current, generations, tails); err == nil {
@@ -145,6 +133,10 @@ func removeContinuedExtensions(extensions []Extension) []Extension {
 		}
 	}
 	return slices.DeleteFunc(extensions, func(extension Extension) bool { return isContinued[extension.ChainHash] })
+}
+
+func (c *collector) isExcluded(object storage.ExcludedObject) bool {
+	return !c.ignoresLocalRecords && c.Store.IsObjectExcluded(object)
 }
 
 func (c *collector) getLocation() archive.Location {
@@ -233,7 +225,8 @@ func (c *collector) extendByObject(ctx context.Context, local *chain, base Exten
 		return base, err
 	}
 	for _, tail := range containedTails {
-		tail.isInObject = true
+		// A later epoch may be one that has lost the store again.
+		tail.isInObject = tail.isInObject || !slices.ContainsFunc(state.ListEpochs(), func(epoch entry.Epoch) bool { return epoch.BaseSize >= tail.end.Position })
 	}
 	previous := &base
 	if base.previous != nil {

@@ -176,14 +176,18 @@ func TestObjectsOfAnotherHistoryAreToldApartByHashes(t *testing.T) {
 	current := forkAfter(abandoned, 10, 2*segmentLength)
 	both, onlyAbandoned := uploadHistories(t, abandoned, current), uploadHistories(t, abandoned)
 	t.Run("the backup follows the fork", func(t *testing.T) {
-		startRestoredNode(t, current, 11, both).requireRecovery(giveHead(current, 11), current, 2*segmentLength)
-		startRestoredNode(t, current, 11, onlyAbandoned).requireRecovery(giveHead(current, 11), current, 11)
+		// Without an epoch, the backup and its head may as well be those of the abandoned history.
+		for position, bucket := range map[uint64]objectstore.Bucket{2 * segmentLength: both, 11: onlyAbandoned} {
+			n := startRestoredNode(t, current, 11, bucket)
+			n.requireRefusal(giveHead(current, 11), fmt.Sprint("--accept-loss-after nl/rtm=", position))
+			n.requireRecovery(acceptLossAfter(position), current, position)
+		}
 	})
 	t.Run("the backup precedes the fork", func(t *testing.T) {
 		n := startRestoredNode(t, current, 10, both)
-		n.requireRefusal(giveHead(current, 10), "fork after position 10")
-		n.requireRefusal(acceptLossAfter(10), "fork after position 10")
-		n.requireRecovery(giveHead(current, 11), current, 2*segmentLength)
+		n.requireRefusal(giveHead(current, 10), "fork, and end at positions [128 192]")
+		n.requireRefusal(acceptLossAfter(10), "fork, and end at positions [128 192]")
+		n.requireRefusal(giveHead(current, 11), "--accept-loss-after nl/rtm=128")
 		startRestoredNode(t, current, 10, both).requireRecovery(acceptLossAfter(2*segmentLength), current, 2*segmentLength)
 	})
 	t.Run("one has a later epoch", func(t *testing.T) {
@@ -207,7 +211,7 @@ func TestObjectsOfAnotherHistoryAreToldApartByHashes(t *testing.T) {
 	t.Run("only an unapplied entry follows the fork", func(t *testing.T) {
 		n := startRestoredNode(t, current, 10, onlyAbandoned)
 		n.raftLog = current.Fork(12)
-		n.requireRefusal(giveHead(current, 10), "fork after position 10")
+		n.requireRefusal(giveHead(current, 10), "fork, and end at positions [12 192]")
 		n.requireRecovery(acceptLossAfter(12), current, 12)
 	})
 }

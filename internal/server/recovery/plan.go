@@ -32,6 +32,10 @@ type Plan struct {
 	Extension *Extension
 	// DiscardedPosition ends the positions after History that the node has records or entries for, or is 0.
 	DiscardedPosition uint64
+	// StoreErr, unless nil, is why the object store may hold records after History that the node cannot use.
+	StoreErr error
+	// StoredPosition ends the longest history of the store's owner of which History lacks records, or is 0.
+	StoredPosition uint64
 }
 
 // KeepsLog reports whether the replica resumes from its Raft log as it is.
@@ -64,8 +68,11 @@ func (p *Plan) ListSteps() (steps []string) {
 	if p.DiscardedPosition != 0 {
 		steps = append(steps, fmt.Sprintf("give up positions %d to %d", p.Position+1, p.DiscardedPosition))
 	}
-	if p.Local.StoreErr != nil {
-		steps = append(steps, fmt.Sprintf("use nothing that the object store may hold after position %d: %v", p.Position, p.Local.StoreErr))
+	if p.StoredPosition != 0 {
+		steps = append(steps, fmt.Sprintf("give up the history in the object store that ends at position %d", p.StoredPosition))
+	}
+	if p.StoreErr != nil {
+		steps = append(steps, fmt.Sprintf("use nothing that the object store may hold after position %d: %v", p.Position, p.StoreErr))
 	}
 	return steps
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -45,6 +46,7 @@ func (c *collector) findTails(ctx context.Context, position uint64) (candidates 
 		}
 	}
 	tails, unusable, err := c.getLocation().FindTails(ctx, position, c.VerifyHead)
+	c.addTailSizes(tails)
 	for _, tail := range tails {
 		switch {
 		case c.Begun == nil:
@@ -55,6 +57,14 @@ func (c *collector) findTails(ctx context.Context, position uint64) (candidates 
 		}
 	}
 	return candidates, unusable, err
+}
+
+// addTailSizes lets the histories that are read afterwards show which of tails they include.
+func (c *collector) addTailSizes(tails []*archive.Tail) {
+	for _, tail := range tails {
+		c.sizes = append(c.sizes, tail.End.Position)
+	}
+	slices.Sort(c.sizes)
 }
 
 // findTailExtensions returns the extensions that end with one of candidates. objectsEnd is the last position that the objects reach.
@@ -68,7 +78,7 @@ func (c *collector) findTailExtensions(ctx context.Context, prefix *Prefix, cand
 			continue
 		}
 		exclusion := storage.ExcludedObject{BasePosition: candidate.base.Position, BaseChainHash: candidate.base.ChainHash, LastChainHash: candidate.end.ChainHash}
-		if c.Store.IsObjectExcluded(exclusion) {
+		if c.isExcluded(exclusion) {
 			continue
 		}
 		switch extended, err := c.extendByTail(ctx, prefix.chain, candidate); {

@@ -15,19 +15,19 @@ import (
 )
 
 // PlanRecovery returns what Recover would do, and why it would refuse, as [recovery.Decide] does. It changes nothing.
-func (s *Runner) PlanRecovery(ctx context.Context, request replica.RecoveryRequest, registryCopy *recovery.RegistryCopy) (*recovery.Plan, error) {
-	return s.decideRecovery(ctx, &request, registryCopy, nil)
+func (s *Runner) PlanRecovery(ctx context.Context, request replica.RecoveryRequest, nodeEvidence recovery.NodeEvidence) (*recovery.Plan, error) {
+	return s.decideRecovery(ctx, &request, nodeEvidence, nil)
 }
 
 // Recover applies the result of PlanRecovery, and resumes the shard. After recovery.ErrNeedsSalvage, the
 // node must Salvage the replica while it HasAcceptedLoss, open it again, and repeat the call with the returned plan as begun.
-func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, registryCopy *recovery.RegistryCopy, begun *recovery.Plan) (*recovery.Plan, error) {
+func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, nodeEvidence recovery.NodeEvidence, begun *recovery.Plan) (*recovery.Plan, error) {
 	if !s.recoveryMutex.TryLock() {
 		return nil, entry.Errorf(entry.CodeNotReady, "a recovery is in progress on node %s; wait for its result", s.getNodeName(s.env.Self))
 	}
 	defer s.recoveryMutex.Unlock()
 	for {
-		plan, err := s.decideRecovery(ctx, &request, registryCopy, begun)
+		plan, err := s.decideRecovery(ctx, &request, nodeEvidence, begun)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +67,7 @@ func (s *Runner) newRecoverCall(request replica.RecoveryRequest) func(tag any) {
 }
 
 // decideRecovery implements PlanRecovery, and completes request with the review of the Raft log.
-func (s *Runner) decideRecovery(ctx context.Context, request *replica.RecoveryRequest, registryCopy *recovery.RegistryCopy, begun *recovery.Plan) (*recovery.Plan, error) {
+func (s *Runner) decideRecovery(ctx context.Context, request *replica.RecoveryRequest, nodeEvidence recovery.NodeEvidence, begun *recovery.Plan) (*recovery.Plan, error) {
 	request.Shard, request.GetNodeName = s.name, s.getNodeName
 	review, applied, err := s.surveyPeers(ctx, *request)
 	if request.Review = review; err != nil {
@@ -77,7 +77,7 @@ func (s *Runner) decideRecovery(ctx context.Context, request *replica.RecoveryRe
 	definition, _ := state.GetShard(s.name)
 	input := recovery.Input{
 		NodeName: s.getNodeName(s.env.Self), Request: *request, Review: review, Applied: applied, Store: s.store,
-		Genesis: definition.Genesis, ListProposed: s.listUnusedProposals, RegistryCopy: registryCopy, Begun: begun,
+		Genesis: definition.Genesis, ListProposed: s.listUnusedProposals, Registry: state, NodeEvidence: nodeEvidence, Begun: begun,
 		VerifyHead:    func(head proof.Head) error { return state.VerifyHead(s.name, head) },
 		IsSoleReplica: len(state.ListReplicaNodes(s.name)) == 1, MaxReplayedRecords: s.env.MaxReplayedRecords,
 	}

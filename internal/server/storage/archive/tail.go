@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,13 +17,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// readConcurrency hides the latency of a remote store.
-const readConcurrency = 8
+const (
+	// readConcurrency hides the latency of a remote store.
+	readConcurrency = 8
+	// maxKeptPageBytes bounds the records that one FindTails keeps in memory, since a running owner soon deletes its chunks.
+	maxKeptPageBytes = 128 << 20
+)
 
 // Tail is a sequence of chunks that continue each other by their hashes. A signed head covers its end.
 type Tail struct {
 	location Location
-	// chunks have ascending first positions, and no page. Each is used up to the first position of the next.
+	// chunks have ascending first positions, and may lack their page. Each is used up to the first position of the next.
 	chunks []*chunkContent
 	End    batch.Anchor
 }
@@ -50,7 +55,7 @@ func (l Location) readChunk(ctx context.Context, listed chunk, verifyHead func(p
 	})
 }
 
-// FindTails returns the longest tails of every history that end after position, the one that ends last first. Each
+// FindTails returns the longest tails of every history and epoch that end after position, the one that ends last first. Each
 // holds the tombstones that its stubs cite. If verifyHead is nil, the caller must verify Tail.GetHead.
 func (l Location) FindTails(ctx context.Context, position uint64, verifyHead func(proof.Head) error) (tails []*Tail, unusable []UnusableObject, _ error) {
 	found, err := l.listTailObjects(ctx)
@@ -59,12 +64,16 @@ func (l Location) FindTails(ctx context.Context, position uint64, verifyHead fun
 	}
 	listed := slices.DeleteFunc(found.chunks, func(c chunk) bool { return c.last <= position })
 	contents, failures := make([]*chunkContent, len(listed)), make([]error, len(listed))
+	epochs := make([][]batch.Anchor, len(listed))
+	var pageBytes atomic.Int64
 	var reads errgroup.Group
 	reads.SetLimit(readConcurrency)
 	for i := range listed {
 		reads.Go(func() error {
 			if contents[i], failures[i] = l.readChunk(ctx, listed[i], verifyHead); failures[i] == nil {
-				contents[i].page = nil
+				if epochs[i] = listEpochRecords(contents[i]); pageBytes.Add(int64(len(contents[i].page))) > maxKeptPageBytes {
+					contents[i].page = nil
+				}
 			}
 			return ctx.Err()
 		})
@@ -78,8 +87,14 @@ func (l Location) FindTails(ctx context.Context, position uint64, verifyHead fun
 		}
 	}
 	contents = slices.DeleteFunc(contents, func(c *chunkContent) bool { return c == nil })
+	epochRecords := slices.Concat(epochs...)
 	for _, last := range slices.SortedStableFunc(slices.Values(contents), func(a, b *chunkContent) int { return cmp.Compare(b.last, a.last) }) {
-		if slices.ContainsFunc(tails, func(tail *Tail) bool { return tail.HasChainHash(last.last, last.lastChainHash) }) {
+		if slices.ContainsFunc(tails, func(tail *Tail) bool {
+			return tail.HasChainHash(last.last, last.lastChainHash) &&
+				!slices.ContainsFunc(epochRecords, func(epoch batch.Anchor) bool {
+					return epoch.Position > last.last && tail.HasChainHash(epoch.Position, epoch.ChainHash)
+				})
+		}) {
 			continue
 		}
 		chunks := followPredecessors(contents, last)
@@ -91,6 +106,25 @@ func (l Location) FindTails(ctx context.Context, position uint64, verifyHead fun
 		}
 	}
 	return tails, unusable, nil
+}
+
+func listEpochRecords(content *chunkContent) (epochs []batch.Anchor) {
+	records, _ := entry.DecodeRecords(content.first, content.page) // decodeChunk has accepted the page.
+	for i, record := range records {
+		if decoded, err := entry.Decode(record.Data); err == nil && decoded.Kind == entry.KindEpoch {
+			epochs = append(epochs, batch.Anchor{Position: record.Position, ChainHash: content.chainHashes[i+1]})
+		}
+	}
+	return epochs
+}
+
+// ListChunkEnds returns the last record of each chunk of any history, as its name states it.
+func (l Location) ListChunkEnds(ctx context.Context) (ends []batch.Anchor, _ error) {
+	found, err := l.listTailObjects(ctx)
+	for _, listed := range found.chunks {
+		ends = append(ends, batch.Anchor{Position: listed.last, ChainHash: listed.lastChainHash})
+	}
+	return ends, err
 }
 
 // followPredecessors returns the sequence of candidates that ends with last, and prefers the earlier candidates.
@@ -129,9 +163,12 @@ func (t *Tail) ReadPage(ctx context.Context, from, to uint64, accept func(batch.
 	if from < listed.first || from > min(to, listed.last) {
 		return entry.Errorf(entry.CodeInvalidArgument, "the tail has positions %d to %d, but from is %d and to is %d", t.GetFirstPosition(), t.End.Position, from, to)
 	}
-	content, err := t.location.readChunk(ctx, listed.chunk, nil)
-	if err != nil {
-		return err
+	content := listed
+	if content.page == nil {
+		var err error
+		if content, err = t.location.readChunk(ctx, listed.chunk, nil); err != nil {
+			return err
+		}
 	}
 	records, err := entry.DecodeRecords(content.first, content.page)
 	if err != nil {

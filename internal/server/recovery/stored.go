@@ -1,0 +1,165 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// storedHistories is what the object store alone holds of a shard.
+type storedHistories struct {
+	StoreContent
+	// extensions has the records of each of Histories.
+	extensions []Extension
+}
+
+func (s *storedHistories) addHistory(extension Extension) {
+	if !slices.ContainsFunc(s.Histories, func(other History) bool { return other.ChainHash == extension.ChainHash }) {
+		s.Histories, s.extensions = append(s.Histories, extension.History), append(s.extensions, extension)
+	}
+}
+
+func (s *StoreContent) readOwner(ctx context.Context, bucket objectstore.Bucket, state *registry.State, name entry.ShardName) {
+	owner, err := storage.ReadShardOwner(ctx, bucket, state, name)
+	if s.addFailure(err); err == nil && owner.ShardID != (entry.Hash{}) {
+		s.OwnerEpoch = &owner.Epoch
+	}
+}
+
+// addRegistryHistories verifies each registry at location from its genesis.
+func (s *storedHistories) addRegistryHistories(ctx context.Context, location archive.Location, trustedSets []entry.Hash) error {
+	if err := objectstore.CheckCountry(ctx, location.Bucket, location.Shard.GetCountry()); err != nil {
+		return fmt.Errorf("%w: %w", storage.ErrObjectStore, err)
+	}
+	tails, unusable, err := location.FindTails(ctx, 0, nil)
+	s.Unusable = append(s.Unusable, unusable...)
+	c := &collector{}
+	c.addTailSizes(tails)
+	for _, tail := range tails {
+		state := verifier.New(location.ShardID)
+		batches, err := batch.Reader{ShardID: location.ShardID, Source: tail.ReadPage}.ReadRegistry(ctx, state, tail.GetHead(), trustedSets)
+		if err != nil {
+			s.Unusable = append(s.Unusable, archive.UnusableObject{LastPosition: tail.End.Position, Err: err})
+			continue
+		}
+		empty := verifier.New(location.ShardID).GetChain()
+		roots, frontier := map[uint64]entry.Hash{}, empty.GetFrontier()
+		for _, verified := range batches {
+			c.addRoots(roots, &frontier, verified)
+		}
+		s.addHistory(Extension{History: newHistory(state, roots), batches: batches, tail: newChunkTail(tail)})
+	}
+	return err
+}
+
+// addShardHistories verifies each history of a data shard from the last checkpoint of its sealed segments on. It uses
+// no record of input.Store.
+func (s *storedHistories) addShardHistories(ctx context.Context, input Input) error {
+	c := &collector{Input: Input{Store: input.Store, VerifyHead: input.VerifyHead}, ignoresLocalRecords: true}
+	c.Request.Shard = input.Request.Shard
+	starts, err := c.getLocation().ListStarts(ctx)
+	if err != nil {
+		return err
+	}
+	objects, err := listObjects(ctx, c.Store.GetCurrentLog())
+	if err != nil {
+		return err
+	}
+	c.getObjects = func() (objectListing, error) { return objects, nil }
+	for _, start := range starts {
+		s.addHistoriesFrom(ctx, c, start)
+	}
+	return ctx.Err()
+}
+
+// addHistoriesFrom adds what follows start. If nothing usable does, it replays the history from the genesis.
+func (s *storedHistories) addHistoriesFrom(ctx context.Context, c *collector, start archive.Start) {
+	var histories []Extension
+	var unusable []archive.UnusableObject
+	state, err := c.getLocation().ReadStartState(ctx, start)
+	if err == nil {
+		prefix := Prefix{History: newHistory(state, map[uint64]entry.Hash{}), chain: newChain(c.Store.GetCurrentLog(), batch.Anchor{}, nil)}
+		histories, unusable = c.findStoreExtensions(ctx, &prefix)
+	}
+	// Only an accepted checkpoint authenticates the state, and only objects lead to the start of a segment.
+	histories = slices.DeleteFunc(histories, func(history Extension) bool {
+		return state.GetPosition() > 0 && (len(history.objects) == 0 || history.state.GetLastCheckpointPosition() == state.GetLastCheckpointPosition())
+	})
+	if len(histories) == 0 && start.Position > 0 {
+		err = fmt.Errorf("no usable records follow object %s: %w", start.Name, cmp.Or(err, errAnotherHistory))
+		s.Unusable = append(s.Unusable, archive.UnusableObject{LastPosition: start.Position, Err: err})
+		s.addHistoriesFrom(ctx, c, archive.Start{})
+		return
+	}
+	s.Unusable = append(s.Unusable, unusable...)
+	for _, history := range histories {
+		s.addHistory(history)
+	}
+}
+
+// collectStoreContent returns the store's owner and its histories, also those that do not continue the node's records.
+func (c *collector) collectStoreContent(ctx context.Context) StoreContent {
+	var stored storedHistories
+	if stored.addFailure(c.MissingStoreErr); !c.Store.HasObjectStore() {
+		return stored.StoreContent
+	}
+	stored.readOwner(ctx, c.Store.GetObjectStore(), c.Registry, c.Request.Shard)
+	switch {
+	case c.Begun != nil:
+	case c.RegistryCopy != nil:
+		stored.addFailure(stored.addRegistryHistories(ctx, c.getLocation(), c.RegistryCopy.TrustedSets))
+	default:
+		stored.addFailure(c.addShardHistoriesUnlessApplied(ctx, &stored))
+	}
+	return stored.StoreContent
+}
+
+// addShardHistoriesUnlessApplied adds nothing if the names of the objects and chunks show that the store has only applied
+// records of its owner. That spares the replay of a store which is still being filled, and has no checkpoint state.
+func (c *collector) addShardHistoriesUnlessApplied(ctx context.Context, stored *storedHistories) error {
+	objects, objectsErr := c.getObjects()
+	ends, err := c.getLocation().ListChunkEnds(ctx)
+	if err = cmp.Or(objectsErr, err); err != nil {
+		return err
+	}
+	for first, histories := range objects {
+		for _, generations := range histories {
+			ends = append(ends, batch.Anchor{Position: c.Store.GetCurrentLog().GetSegmentRange(first).To, ChainHash: generations[0].LastChainHash})
+		}
+	}
+	isApplied, lastPosition := stored.getOwnerEpoch() == c.Applied.GetEpochNumber(), uint64(0)
+	for _, end := range ends {
+		chainHash, err := c.Store.GetChainHash(end.Position)
+		isApplied, lastPosition = isApplied && err == nil && chainHash == end.ChainHash, max(lastPosition, end.Position)
+	}
+	if isApplied {
+		return nil
+	}
+	earlierCount := len(stored.Unusable)
+	err = stored.addShardHistories(ctx, c.Input)
+	// The node may have the records of a gap that ends this replay.
+	for i := earlierCount; i < len(stored.Unusable); i++ {
+		stored.Unusable[i].LastPosition = min(stored.Unusable[i].LastPosition, lastPosition)
+	}
+	return err
+}
+
+// listComparedSizes returns the sizes at which chooseHistory compares another history with the stored ones.
+func (s *StoreContent) listComparedSizes() (sizes []uint64) {
+	for _, stored := range s.Histories {
+		sizes = append(sizes, stored.Position)
+		for _, epoch := range stored.epochs {
+			sizes = append(sizes, epoch.BaseSize)
+		}
+	}
+	return sizes
+}
