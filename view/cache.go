@@ -32,10 +32,9 @@ type chunkCache struct {
 	directory string
 	// erasures holds the tombstones that are not yet applied. It belongs to the shard's goroutine.
 	erasures snapshot.Erasures
-	// expectedPosition is that of the last tombstone that the stream has read ahead, and addedPosition
-	// that of the last one added. The files are not relayed until removedPosition has reached the first.
-	expectedPosition, removedPosition atomic.Uint64
-	addedPosition                     uint64
+	// addedPosition is that of the last added tombstone. The files reflect those up to removedPosition.
+	addedPosition   uint64
+	removedPosition atomic.Uint64
 
 	mutex sync.Mutex
 	// filters has an element for each verified file.
@@ -131,9 +130,9 @@ func (c *chunkCache) readChunk(hash entry.Hash) []byte {
 	return data
 }
 
-// readVerifiedChunk is readChunk for the chunks that this process has verified.
-func (c *chunkCache) readVerifiedChunk(hash entry.Hash) []byte {
-	if c == nil || c.expectedPosition.Load() > c.removedPosition.Load() {
+// readVerifiedChunk is a relay.ChunkReader for the chunks that this process has verified.
+func (c *chunkCache) readVerifiedChunk(hash entry.Hash, tombstonePosition uint64) []byte {
+	if c == nil || tombstonePosition > c.removedPosition.Load() {
 		return nil
 	}
 	c.mutex.Lock()
@@ -209,13 +208,6 @@ func (c *chunkCache) retainChunks(manifest *snapshot.Manifest) error {
 func (c *chunkCache) expectReplay() {
 	if c != nil {
 		c.removedPosition.Store(0)
-	}
-}
-
-// expectTombstone announces a call of addTombstone. It is safe for concurrent use.
-func (c *chunkCache) expectTombstone(position uint64) {
-	if c != nil {
-		c.expectedPosition.Store(position)
 	}
 }
 

@@ -39,7 +39,7 @@ func (e *earlyStream) openStream(ctx context.Context, options viewsource.StreamO
 		stream.InspectVerifier(func(state *verifier.Verifier) { e.startVerifier = state.EncodeState() })
 	}
 	maxBytes := int(min(rowCount, maxReadAheadBytes/readAheadBytesPerRow)) * readAheadBytesPerRow
-	e.ReadAheadStream, e.options = viewsource.StartReadAhead(stream, maxBytes, e.shard.cache.expectTombstone), options
+	e.ReadAheadStream, e.options = viewsource.StartReadAhead(stream, maxBytes), options
 	return nil
 }
 

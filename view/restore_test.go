@@ -423,11 +423,11 @@ func TestChunksOfAnEarlierProcessAreNotRelayedBeforeTheHead(t *testing.T) {
 		restarted := f.openView(source, options)
 		cache := restarted.shards.Load().byName[f.Log.Name].cache
 		synctest.Wait()
-		if count := restarted.getStatus().CachedChunkCount; count != 1 || cache.readVerifiedChunk(chunkHash) != nil {
+		if count := restarted.getStatus().CachedChunkCount; count != 1 || cache.readVerifiedChunk(chunkHash, 0) != nil {
 			t.Errorf("loaded %d cached chunks; expected 1, which is not relayed while tombstones may be unread", count)
 		}
 		close(source.released)
-		if restarted.computeDigestAtHead(); cache.readVerifiedChunk(chunkHash) == nil {
+		if restarted.computeDigestAtHead(); cache.readVerifiedChunk(chunkHash, 0) == nil {
 			t.Error("the cached chunk is not relayed at the head")
 		}
 	})

@@ -128,11 +128,11 @@ func TestCachedChunksAreNotRelayedWhileATombstoneIsReadAhead(t *testing.T) {
 	cache := &chunkCache{directory: t.TempDir(), filters: map[entry.Hash]snapshot.KeyFilter{}}
 	chunk := snapshot.NewChunk([]snapshot.Row{{KeyHash: entry.KeyHash{1}, Key: []byte("kept")}})
 	cache.writeChunk(chunk.Hash, chunk.Encode())
-	if cache.expectTombstone(7); cache.readVerifiedChunk(chunk.Hash) != nil {
+	if cache.readVerifiedChunk(chunk.Hash, 7) != nil {
 		t.Error("a chunk is relayed before the tombstone is applied")
 	}
 	cache.addTombstone(7, &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.KeyHash{2}}}})
-	if testutil.RequireNoError(t, cache.removeErased()); cache.readVerifiedChunk(chunk.Hash) == nil {
+	if testutil.RequireNoError(t, cache.removeErased()); cache.readVerifiedChunk(chunk.Hash, 7) == nil {
 		t.Error("a chunk without an erased row is not relayed after the tombstone is applied")
 	}
 }

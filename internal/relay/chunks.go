@@ -24,6 +24,8 @@ type recentChunks struct {
 	mutex     sync.Mutex
 	chunks    *simplelru.LRU[entry.Hash, *api.GetChunkResponse]
 	byteCount int
+	// clearCount counts the calls of clear.
+	clearCount uint64
 }
 
 func newRecentChunks(maxBytes int) *recentChunks {
@@ -40,9 +42,19 @@ func (c *recentChunks) getChunk(hash entry.Hash) *api.GetChunkResponse {
 	return chunk
 }
 
-func (c *recentChunks) addChunk(hash entry.Hash, chunk *api.GetChunkResponse) {
+func (c *recentChunks) getClearCount() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.clearCount
+}
+
+// addChunk keeps a chunk whose fetch started at clearCount, unless a tombstone may have arrived since.
+func (c *recentChunks) addChunk(hash entry.Hash, chunk *api.GetChunkResponse, clearCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if clearCount != c.clearCount {
+		return
+	}
 	c.chunks.Remove(hash)
 	c.chunks.Add(hash, chunk)
 	for c.byteCount += len(chunk.Chunk); c.byteCount > c.maxBytes; {
@@ -59,6 +71,7 @@ func (c *recentChunks) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.chunks.Purge()
+	c.clearCount++
 }
 
 // chunkHandler is the part of the snapshot API that a relay serves.
@@ -100,7 +113,7 @@ func (s *RelayedShard) getChunk(ctx context.Context, request *api.GetChunkReques
 	}
 	// The disk of a stale relay may hold erased rows. The other copies come from a replica within seconds.
 	if s.readCachedChunk != nil && s.readers.staleness.CheckServing() == nil && s.readers.getUnreachedPosition() == 0 {
-		if chunk := s.readCachedChunk(chunkHash); chunk != nil {
+		if chunk := s.readCachedChunk(chunkHash, s.tombstonePosition.Load()); chunk != nil {
 			return NewChunkResponse(request, chunk), nil
 		}
 	}

@@ -8,9 +8,11 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -56,5 +58,48 @@ func TestViewsInTheTreesOfTwoReplicasDoNotWaitForEachOther(t *testing.T) {
 				t.Errorf("view %d waited %s for a chunk, expected no wait", callerIndex, elapsed)
 			}
 		})
+	}
+}
+
+// startErasingShard returns a relayed shard, and a function that publishes a tombstone to it and returns its position.
+func startErasingShard(t *testing.T, readCachedChunk ChunkReader) (shard *RelayedShard, publishTombstone func() uint64) {
+	cluster := fakecluster.Start(t, 1)
+	log := cluster.Log
+	log.Admin.AppendEvent("plain", "k", "erased")
+	position := log.Admin.EraseKey("k")
+	shard = New(cluster.NewClient(log.Admin.Signers[0]), nil, Options{}).AddShard(fakecluster.Shard, readCachedChunk)
+	return shard, func() uint64 {
+		page := &api.Page{FirstPosition: position, RecordCount: 1, Records: log.EncodePage(position, position)}
+		shard.PublishPages(permissiveState{}, []*api.Page{page}, log.GetBatch(position, position).GetRecords())
+		return position
+	}
+}
+
+func TestCachedChunkMustReflectEveryPublishedTombstone(t *testing.T) {
+	var requiredPosition uint64
+	shard, publishTombstone := startErasingShard(t, func(_ entry.Hash, tombstonePosition uint64) []byte {
+		requiredPosition = tombstonePosition
+		return []byte("chunk")
+	})
+	position := publishTombstone()
+	go shard.relay.staleness.Run(t.Context())
+	testutil.WaitUntil(t, "the relay is confirmed", func() bool { return shard.readers.staleness.CheckServing() == nil })
+	if testutil.Must(shard.getChunk(t.Context(), &api.GetChunkRequest{}, entry.Hash{}, entry.Hash{})); requiredPosition != position {
+		t.Errorf("the disk had to reflect position %d, expected %d", requiredPosition, position)
+	}
+}
+
+func TestChunkIsNotKeptIfATombstoneArrivesDuringItsFetch(t *testing.T) {
+	chunk := snapshot.NewChunk([]snapshot.Row{{FirstPosition: 2, LastPosition: 2, Key: []byte("k"), State: []byte("erased")}})
+	parent := &RelayedShard{chunks: newRecentChunks(recentChunkBytes)}
+	parent.chunks.chunks.Add(chunk.Hash, &api.GetChunkResponse{Chunk: chunk.Encode()})
+	shard, publishTombstone := startErasingShard(t, nil)
+	download := &Download{relayed: shard, isAssigned: true, stripes: [][]*chunkSource{{{service: localChunkService{shard: parent}, timeout: relayChunkTimeout}}}}
+	testutil.Must(download.FetchChunk(t.Context(), chunk.Hash, func([]byte) error {
+		publishTombstone()
+		return nil
+	}))
+	if shard.chunks.getChunk(chunk.Hash) != nil {
+		t.Error("the relay keeps a chunk from before the tombstone")
 	}
 }

@@ -98,9 +98,13 @@ func (d *Download) fetchShared(ctx context.Context, hash entry.Hash, check func(
 }
 
 func (d *Download) fetchAndKeep(ctx context.Context, hash entry.Hash, check func(chunk []byte) error) (fetchedChunk, error) {
+	if d.relayed == nil {
+		return d.fetchFromSources(ctx, hash, check)
+	}
+	clearCount := d.relayed.chunks.getClearCount()
 	chunk, err := d.fetchFromSources(ctx, hash, check)
-	if err == nil && d.relayed != nil {
-		d.relayed.chunks.addChunk(hash, chunk.response)
+	if err == nil {
+		d.relayed.chunks.addChunk(hash, chunk.response, clearCount)
 	}
 	return chunk, err
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,16 +128,20 @@ type RelayedShard struct {
 	readers *readerCheck
 	chunks  *recentChunks
 	// readCachedChunk may be nil.
-	readCachedChunk func(hash entry.Hash) []byte
+	readCachedChunk ChunkReader
+	// tombstonePosition is the highest position of a published tombstone.
+	tombstonePosition atomic.Uint64
 
 	mutex sync.Mutex
 	// downloads are the latest ones; subscribers' requests for their chunks share them.
 	downloads []*Download
 }
 
-// AddShard starts to relay a shard. readCachedChunk, if not nil, returns a chunk
-// from the caller's disk, or nil. On a nil Relay, AddShard returns nil.
-func (r *Relay) AddShard(name entry.ShardName, readCachedChunk func(hash entry.Hash) []byte) *RelayedShard {
+// ChunkReader returns a chunk from a disk that reflects every tombstone up to tombstonePosition, or nil.
+type ChunkReader func(hash entry.Hash, tombstonePosition uint64) []byte
+
+// AddShard starts to relay a shard. readCachedChunk may be nil. On a nil Relay, AddShard returns nil.
+func (r *Relay) AddShard(name entry.ShardName, readCachedChunk ChunkReader) *RelayedShard {
 	if r == nil {
 		return nil
 	}
@@ -218,7 +221,13 @@ func (s *RelayedShard) DropContent() {
 // PublishPages implements subscriber.Relay.
 func (s *RelayedShard) PublishPages(state subscriber.ReaderState, pages []*api.Page, records []verifier.Record) {
 	s.readers.state.Store(&state)
-	hasTombstone := slices.ContainsFunc(records, func(record verifier.Record) bool { return record.Entry.Kind == entry.KindTombstone })
+	hasTombstone := false
+	for index := range records {
+		if record := &records[index]; record.Entry.Kind == entry.KindTombstone {
+			hasTombstone = true
+			s.tombstonePosition.Store(max(s.tombstonePosition.Load(), record.Position))
+		}
+	}
 	if hasTombstone {
 		s.chunks.clear()
 	}

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // ReadAheadStream receives and verifies a Stream's records while its caller loads the rows that they
@@ -23,19 +22,13 @@ type ReadAheadStream struct {
 	decoder recordDecoder
 }
 
-// StartReadAhead buffers about maxBytes of the records of stream, and calls onTombstone, from another
-// goroutine, with the position of each accepted tombstone among them.
-func StartReadAhead(stream Stream, maxBytes int, onTombstone func(position uint64)) *ReadAheadStream {
+// StartReadAhead buffers about maxBytes of the records of stream.
+func StartReadAhead(stream Stream, maxBytes int) *ReadAheadStream {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &ReadAheadStream{Stream: stream, cancel: cancel}
 	s.reader.Go(func() {
 		for hasSpace := maxBytes > 0; hasSpace && ctx.Err() == nil; {
 			records, err := stream.ReadRecords(ctx)
-			for index := range records {
-				if record := &records[index]; record.Rejected == nil && record.Entry.Kind == entry.KindTombstone {
-					onTombstone(record.Position)
-				}
-			}
 			s.mutex.Lock()
 			if s.buffer.appendRecords(records); ctx.Err() == nil {
 				s.err = err

@@ -50,14 +50,13 @@ func TestReadAheadReturnsTheRecordsOfItsStream(t *testing.T) {
 	}
 	log.Admin.AppendEvents(writer.NewEvent("plain", "erased", "x"), writer.NewEvent("plain", "a", payload+payload), writer.NewEvent("plain", "b", payload+payload))
 	log.AppendData([]byte("malformed"))
-	tombstone := log.Admin.EraseKey("erased")
+	log.Admin.EraseKey("erased")
 	log.AppendCheckpoint()
 	log.Compact()
 	for _, maxBytes := range []int{0, 1, 1 << 30} {
 		synctest.Test(t, func(t *testing.T) {
 			source = memorysource.NewShard(log)
-			var reportedPosition uint64
-			stream := viewsource.StartReadAhead(source.NewStream(verifier.New(log.ID)), maxBytes, func(position uint64) { reportedPosition = position })
+			stream := viewsource.StartReadAhead(source.NewStream(verifier.New(log.ID)), maxBytes)
 			defer stream.Close()
 			synctest.Wait()
 			firstHead := log.GetPosition()
@@ -65,8 +64,8 @@ func TestReadAheadReturnsTheRecordsOfItsStream(t *testing.T) {
 			source.Publish()
 			synctest.Wait()
 			expectedPosition := map[int]uint64{1: firstHead, 1 << 30: secondHead}[maxBytes]
-			if position := getVerifiedPosition(stream); position != expectedPosition || stream.IsAhead() != (maxBytes != 0) || (reportedPosition == tombstone) != (maxBytes != 0) {
-				t.Errorf("maxBytes %d: verified position %d and tombstone %d, expected position %d", maxBytes, position, reportedPosition, expectedPosition)
+			if position := getVerifiedPosition(stream); position != expectedPosition || stream.IsAhead() != (maxBytes != 0) {
+				t.Errorf("maxBytes %d: verified position %d, expected %d", maxBytes, position, expectedPosition)
 			}
 			if describeRecords(t, stream, secondHead) != describeRecords(t, source.NewStream(verifier.New(log.ID)), secondHead) || stream.IsAhead() {
 				t.Errorf("maxBytes %d: the records differ from those of a direct stream, or some remain", maxBytes)
@@ -98,7 +97,7 @@ func (s *failingStream) ReadRecords(ctx context.Context) ([]client.Record, error
 func TestReadAheadReportsAFinalErrorBeforeItsBuffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := logtest.NewLog(t)
-		stream := viewsource.StartReadAhead(&failingStream{Stream: memorysource.NewShard(log).NewStream(verifier.New(log.ID))}, 1<<20, nil)
+		stream := viewsource.StartReadAhead(&failingStream{Stream: memorysource.NewShard(log).NewStream(verifier.New(log.ID))}, 1<<20)
 		defer stream.Close()
 		synctest.Wait()
 		for range 2 {

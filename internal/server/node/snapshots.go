@@ -153,10 +153,11 @@ func (s *peerService) FetchSnapshotFile(ctx context.Context, request *connect.Re
 	if err != nil {
 		return nil, err
 	}
-	read := s.snapshots.ReadChunk
+	var data []byte
 	if request.Msg.IsManifest {
-		read = s.snapshots.ReadManifest
+		data, err = s.snapshots.ReadManifest(ctx, hosted.GetName(), hash)
+	} else {
+		data, err = s.snapshots.ReadErasedChunk(ctx, hosted.GetName(), hosted.GetStore(), hash)
 	}
-	data, err := read(ctx, hosted.GetName(), hash)
 	return newResponse(&api.FetchSnapshotFileResponse{Data: data}, err)
 }

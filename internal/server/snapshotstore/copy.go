@@ -12,7 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
-// Source is the snapshots of another replica, such as its Store. Nothing that it returns is trusted.
+// Source is the snapshots of another replica. Nothing that it returns is trusted.
 type Source interface {
 	ListManifests(ctx context.Context, name entry.ShardName) ([]entry.Hash, error)
 	ReadManifest(ctx context.Context, name entry.ShardName, hash entry.Hash) ([]byte, error)

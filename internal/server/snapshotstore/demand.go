@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -79,14 +80,14 @@ func (s *shardStore) findAwaitedCheckpoint(header *snapshot.Manifest) (checkpoin
 	return checkpoint
 }
 
-// readAwaitedChunk is ReadChunk that first waits for a missing chunk, while views wait for a snapshot.
-func (s *Store) readAwaitedChunk(ctx context.Context, name entry.ShardName, hash entry.Hash) ([]byte, error) {
-	shard, err := s.openShard(name)
+// readAwaitedChunk is ReadErasedChunk that first waits for a missing chunk, while views wait for a snapshot.
+func (s *Store) readAwaitedChunk(ctx context.Context, served *readservice.ServedShard, hash entry.Hash) ([]byte, error) {
+	shard, err := s.openShard(served.GetName())
 	if err != nil {
 		return nil, err
 	}
 	shard.waitForChunk(ctx, hash)
-	return s.ReadChunk(ctx, name, hash)
+	return s.ReadErasedChunk(ctx, served.GetName(), served.GetStore(), hash)
 }
 
 func (s *shardStore) waitForChunk(ctx context.Context, hash entry.Hash) {

@@ -79,6 +79,12 @@ type erasurePoint struct {
 	ChainHash entry.Hash `json:"chain_hash"`
 }
 
+// isIn reports whether log is known to have the history up to p.
+func (p erasurePoint) isIn(log *storage.ShardStore) bool {
+	chainHash, err := log.GetChainHash(p.Position)
+	return err == nil && chainHash == p.ChainHash
+}
+
 func readErasurePoint(path string) (point erasurePoint, _ error) {
 	data, err := os.ReadFile(path)
 	if err == nil && fileutil.DecodeCheckedJSON(data, &point) != nil {
@@ -91,8 +97,8 @@ func readErasurePoint(path string) (point erasurePoint, _ error) {
 // not in log, it applies every tombstone again.
 func (s *shardStore) applyTombstones(ctx context.Context, name entry.ShardName, log *storage.ShardStore) error {
 	position := log.GetPosition()
-	if chainHash, err := log.GetChainHash(s.erased.Position); err != nil || chainHash != s.erased.ChainHash {
-		s.erased = erasurePoint{}
+	if !s.erased.isIn(log) {
+		s.setErasurePoint(erasurePoint{})
 	}
 	for s.erased.Position < position {
 		erasures := erasureSet{through: s.erased.Position}
@@ -114,11 +120,14 @@ func (s *shardStore) applyTombstones(ctx context.Context, name entry.ShardName, 
 			if err == nil {
 				err = s.stubChunks(ctx, &erasures.Erasures, point)
 			}
+		} else if err == nil && len(s.manifests) != 0 {
+			// An earlier point is valid too, but after a restart its lookup could need the object store.
+			_ = s.writeErasurePoint(point)
 		}
 		if err != nil {
 			return err
 		}
-		s.erased = point
+		s.setErasurePoint(point)
 	}
 	return nil
 }

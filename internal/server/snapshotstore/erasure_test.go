@@ -45,3 +45,28 @@ func TestDamagedFileHidesNoRowFromErasure(t *testing.T) {
 		})
 	}
 }
+
+func TestGetChunkStubsEveryAppliedTombstoneBeforeAndAfterCompaction(t *testing.T) {
+	f := newFixture(t)
+	var snapshots []testSnapshot
+	keys := []string{"first-key", "second-key", "third-key"}
+	for index, key := range keys {
+		snapshots = append(snapshots, f.upload(f.buildVersion(key, uint32(index+1)), f.attesters[:]...))
+	}
+	erasedBy := make([]uint64, len(keys))
+	requireStubs := func() {
+		for index, stored := range snapshots {
+			f.expectStub(stored, erasedBy[index])
+		}
+	}
+	for index, key := range keys {
+		requireStubs()
+		erasedBy[index] = f.attesters[0].EraseKey(key)
+		if f.Publish(); !f.isOnDisk(key) {
+			t.Fatalf("the row of %s has left the disk before a compaction", key)
+		}
+		if requireStubs(); index == 1 {
+			f.compact(f.store)
+		}
+	}
+}

@@ -132,7 +132,10 @@ func (h handler) PutChunk(ctx context.Context, request *connect.Request[api.PutC
 }
 
 func (h handler) GetManifest(ctx context.Context, request *connect.Request[api.GetManifestRequest]) (*connect.Response[api.GetManifestResponse], error) {
-	manifest, err := h.readAuthorized(ctx, request.Msg.Shard, "manifest_hash", request.Msg.ManifestHash, h.ReadManifest)
+	manifest, err := h.readAuthorized(ctx, request.Msg.Shard, "manifest_hash", request.Msg.ManifestHash,
+		func(ctx context.Context, served *readservice.ServedShard, hash entry.Hash) ([]byte, error) {
+			return h.ReadManifest(ctx, served.GetName(), hash)
+		})
 	return connect.NewResponse(&api.GetManifestResponse{Manifest: manifest}), err
 }
 
@@ -148,7 +151,7 @@ func (h handler) GetChunk(ctx context.Context, request *connect.Request[api.GetC
 
 // readAuthorized returns the file that the hash in the request field fieldName addresses.
 func (h handler) readAuthorized(ctx context.Context, shard, fieldName string, encodedHash []byte,
-	read func(context.Context, entry.ShardName, entry.Hash) ([]byte, error),
+	read func(context.Context, *readservice.ServedShard, entry.Hash) ([]byte, error),
 ) ([]byte, error) {
 	served, err := h.authorizeCaller(ctx, shard, entry.PermissionRead)
 	if err != nil {
@@ -161,7 +164,7 @@ func (h handler) readAuthorized(ctx context.Context, shard, fieldName string, en
 	if err := transport.ReserveResponse(ctx); err != nil {
 		return nil, err
 	}
-	return read(ctx, served.GetName(), hash)
+	return read(ctx, served, hash)
 }
 
 func (h handler) AssignChunkSource(ctx context.Context, request *connect.Request[api.AssignChunkSourceRequest]) (*connect.Response[api.AssignChunkSourceResponse], error) {

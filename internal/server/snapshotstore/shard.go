@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -74,6 +75,8 @@ type shardStore struct {
 	// getGrant is Host.GetGrant for this shard.
 	getGrant func(position uint64) entry.GrantState
 	erased   erasurePoint
+	// pending starts at erased, and needs no mutex.
+	pending atomic.Pointer[pendingErasures]
 	// unreadableMetadata maps the path of each manifest or composite that no read has returned yet to the function that loads it.
 	unreadableMetadata map[string]func() error
 	// initialFiles has the chunks and composites of the start. They stay while unreadableMetadata may refer to them; then it is nil.
@@ -86,7 +89,8 @@ type shardStore struct {
 func loadShardStore(directory string) (*shardStore, error) {
 	shard := &shardStore{directory: directory, holders: snapshot.GrantHolders{}, manifests: map[entry.Hash]*storedManifest{}, filterChecksums: map[entry.Hash]uint32{}}
 	// Without a valid point, every tombstone is applied again.
-	shard.erased, _ = readErasurePoint(filepath.Join(directory, erasurePointFileName))
+	point, _ := readErasurePoint(filepath.Join(directory, erasurePointFileName))
+	shard.setErasurePoint(point)
 	if err := shard.loadMetadata(); err != nil {
 		return nil, err
 	}

@@ -66,9 +66,9 @@ func (s *Store) ReadManifest(ctx context.Context, name entry.ShardName, hash ent
 	})
 }
 
-// ReadChunk returns a stored chunk. The caller verifies it.
-func (s *Store) ReadChunk(ctx context.Context, name entry.ShardName, hash entry.Hash) ([]byte, error) {
-	return s.readFile(ctx, name, hash, (*shardStore).readChunk)
+// ReadErasedChunk returns a stored chunk, with a stub for each row that a tombstone in log matches. The caller verifies it.
+func (s *Store) ReadErasedChunk(ctx context.Context, name entry.ShardName, log *storage.ShardStore, hash entry.Hash) ([]byte, error) {
+	return s.readFile(ctx, name, hash, func(shard *shardStore, hash entry.Hash) ([]byte, error) { return shard.readErasedChunk(log, hash) })
 }
 
 func (s *Store) readFile(ctx context.Context, name entry.ShardName, hash entry.Hash, read func(*shardStore, entry.Hash) ([]byte, error)) ([]byte, error) {
