@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 
@@ -44,8 +43,7 @@ func (app *application) runBackup(ctx context.Context, pattern, directory string
 		return err
 	}
 	country := shards[0].GetCountry()
-	registryName := entry.GetRegistryName(country)
-	registryID, err := app.logClient.GetShardID(ctx, registryName)
+	registryID, err := app.logClient.GetShardID(ctx, entry.GetRegistryName(country))
 	if err != nil {
 		return err
 	}
@@ -60,25 +58,17 @@ func (app *application) runBackup(ctx context.Context, pattern, directory string
 	bar := app.newResultProgressBar(-1, "copying entries")
 	defer bar.Finish() //nolint:errcheck // A bar that cannot be drawn does not affect the result.
 	options.OnProgress = func(recordCount int) { _ = bar.Add(recordCount) }
+	_, isWildcard := parseWildcard(pattern)
+	return destination.Run(ctx, app.logClient, backup.RunOptions{UpdateOptions: options, Shards: shards, CoversCountry: isWildcard, OnResult: app.printBackupResult})
+}
 
-	// The registry goes last, so that it is at least as recent as each shard.
-	// One shard's failure does not keep the others from being copied and compacted.
-	for _, shard := range append(slices.DeleteFunc(shards, entry.ShardName.IsRegistry), registryName) {
-		result, updateErr := destination.Update(ctx, app.logClient, shard, options)
-		if updateErr != nil {
-			if err = errors.Join(err, fmt.Errorf("back up %s: %w", shard, updateErr)); ctx.Err() != nil {
-				break
-			}
-			continue
-		}
-		if !result.IsConfirmed {
-			app.printNotice("warning: no majority of %s answered; its backup ends at position %d, which may be behind", shard, result.Position)
-		}
-		app.printResult(result, "%s is backed up to position %d: %d entries copied, %d erased, %d repaired",
-			shard, result.Position, result.CopiedCount, result.ErasedCount, result.RepairedCount)
-		_ = app.flushOutput() // The flush at the end reports the error.
+func (app *application) printBackupResult(result backup.UpdateResult) {
+	if !result.IsConfirmed {
+		app.printNotice("warning: no majority of %s answered; its backup ends at position %d, which may be behind", result.Shard, result.Position)
 	}
-	return err
+	app.printResult(result, "%s is backed up to position %d: %d entries copied, %d erased, %d repaired",
+		result.Shard, result.Position, result.CopiedCount, result.ErasedCount, result.RepairedCount)
+	_ = app.flushOutput() // The flush at the end reports the error.
 }
 
 // addStoredPredecessors returns shards, and each shard in destination that holds the earlier events of a port among them.

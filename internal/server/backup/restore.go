@@ -37,16 +37,21 @@ func (b *Backup) ReadShard(name entry.ShardName, shardID entry.Hash, read func(r
 
 // VerifyRegistry verifies the backup of a country's registry from the genesis with registryID.
 func (b *Backup) VerifyRegistry(ctx context.Context, country string, registryID entry.Hash, trustedSets ...entry.Hash) (state *registry.State, err error) {
-	err = b.ReadShard(entry.GetRegistryName(country), registryID, func(source *storage.ShardStore, head proof.Head) error {
-		replay := verifier.New(registryID)
-		copies := &batch.Copies{ShardID: registryID, Head: head, List: []batch.Copy{storage.Copy{Records: source}}}
-		if _, err := copies.NewReader().ReadRegistry(ctx, replay, head, trustedSets); err != nil {
-			return err
-		}
-		state = replay.GetRegistry()
-		return nil
+	err = b.ReadShard(entry.GetRegistryName(country), registryID, func(source *storage.ShardStore, head proof.Head) (err error) {
+		state, err = replayRegistry(ctx, source, head, trustedSets)
+		return err
 	})
 	return state, err
+}
+
+// replayRegistry verifies the records of a registry from its genesis up to head.
+func replayRegistry(ctx context.Context, records *storage.ShardStore, head proof.Head, trustedSets []entry.Hash) (*registry.State, error) {
+	replay := verifier.New(records.GetShardID())
+	copies := &batch.Copies{ShardID: records.GetShardID(), Head: head, List: []batch.Copy{storage.Copy{Records: records}}}
+	if _, err := copies.NewReader().ReadRegistry(ctx, replay, head, trustedSets); err != nil {
+		return nil, err
+	}
+	return replay.GetRegistry(), nil
 }
 
 // RestoreShard fills target from the backup of a shard in state, which VerifyRegistry

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/pagesource"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -53,14 +54,22 @@ type update struct {
 	options  UpdateOptions
 	shard    *storage.ShardStore
 	progress progress
-	head     proof.Head // where the run ends
+	previous *proof.Head // where the last complete run ended, or nil
+	head     proof.Head  // where the run ends
 	result   UpdateResult
+	// registry is the state at head, if the shard is the registry.
+	registry *registry.State
 }
 
 // Update copies the shard's new records up to its current head, and removes what
 // their tombstones erase from the whole backup. After an error, the backup still
 // restores to the end of the last complete run, and the next run keeps this one's progress.
-func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entry.ShardName, options UpdateOptions) (_ UpdateResult, err error) {
+func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entry.ShardName, options UpdateOptions) (UpdateResult, error) {
+	return b.updateShard(ctx, logClient, name, options, nil)
+}
+
+// updateShard is Update. If it updates the registry on behalf of an open shard, dependent is that shard's update.
+func (b *Backup) updateShard(ctx context.Context, logClient *client.Client, name entry.ShardName, options UpdateOptions, dependent *update) (_ UpdateResult, err error) {
 	defer func() { err = b.describeDamage(err, "run backup with --scrub, or else use a new directory") }()
 	shardID, err := logClient.GetShardID(ctx, name)
 	if err != nil {
@@ -70,15 +79,19 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 	if name.IsRegistry() {
 		u.result.CopiedCount, u.result.RepairedCount, b.registryResult = b.registryResult.CopiedCount, b.registryResult.RepairedCount, UpdateResult{}
 	}
-	u.shard, u.progress, err = b.openShard(name, shardID)
+	if u.shard, u.progress, err = b.openShard(name, shardID); errors.Is(err, storage.ErrWrongShard) {
+		if err = b.removeOtherShard(ctx, u); err == nil {
+			u.shard, u.progress, err = b.openShard(name, shardID)
+		}
+	}
 	// A salvage loses the progress, but not the head file.
-	previous := u.progress.Head
-	if head, readErr := readHeadFile(b.directory, name); previous == nil && readErr == nil {
-		previous = &head
+	u.previous = u.progress.Head
+	if head, readErr := readHeadFile(b.directory, name); u.previous == nil && readErr == nil {
+		u.previous = &head
 	}
 	if storage.IsCorruption(err) && options.Scrub {
 		// No file changes unless the shard still extends the backup.
-		if err = u.chooseHead(ctx, 0, previous); err == nil {
+		if err = u.chooseHead(ctx); err == nil {
 			u.shard, err = b.salvageShard(ctx, name, shardID)
 		}
 	}
@@ -86,16 +99,22 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 		return UpdateResult{}, err
 	}
 	defer func() { err = errors.Join(err, u.shard.Close()) }()
-	if err := u.chooseHead(ctx, u.shard.GetPosition(), previous); err != nil {
+	if err := u.chooseHead(ctx); err != nil {
+		return UpdateResult{}, err
+	}
+	if err := b.discardAbandonedRecords(ctx, u); err != nil {
 		return UpdateResult{}, err
 	}
 	if err := u.copyAndRepair(ctx); err != nil {
 		return UpdateResult{}, err
 	}
-	if !name.IsRegistry() {
-		if err := b.updateRegistryFor(ctx, u); err != nil {
-			return UpdateResult{}, fmt.Errorf("back up the registry that verifies its head: %w", err)
-		}
+	if name.IsRegistry() {
+		err = b.acceptRegistry(ctx, u, dependent)
+	} else if err = b.updateRegistryFor(ctx, u); err != nil {
+		err = fmt.Errorf("back up the registry that verifies its head: %w", err)
+	}
+	if err != nil {
+		return UpdateResult{}, err
 	}
 	u.progress.Head, u.result.Position = &u.head, u.head.Size
 	if u.result.ChainHash, err = u.shard.GetChainHash(u.head.Size); err != nil {
@@ -103,6 +122,9 @@ func (b *Backup) Update(ctx context.Context, logClient *client.Client, name entr
 	}
 	if err := u.compact(ctx); err != nil {
 		return UpdateResult{}, err
+	}
+	if name.IsRegistry() {
+		b.registry = u.registry
 	}
 	return u.result, b.recordCompletion(name, u.head)
 }
@@ -126,56 +148,18 @@ func (u *update) copyAndRepair(ctx context.Context) error {
 	return u.sync()
 }
 
-// updateRegistryFor makes the backup's registry verify u.head, before that replaces a head which it does verify.
-func (b *Backup) updateRegistryFor(ctx context.Context, u *update) error {
-	country := u.result.Shard.GetCountry()
-	registryName := entry.GetRegistryName(country)
-	registryID, err := u.client.GetShardID(ctx, registryName)
-	if err != nil {
+// chooseHead gets the current head, and checks that it extends u.previous.
+func (u *update) chooseHead(ctx context.Context) (err error) {
+	name, previous := u.result.Shard, u.previous
+	if u.head, u.result.IsConfirmed, err = u.client.GetHead(ctx, name, 0); err != nil || previous == nil {
 		return err
 	}
-	loadRegistry := func() error {
-		// The client may trust replica sets that have no endorsement.
-		accepted, err := u.client.GetCachedRegistry(ctx, country)
-		if err == nil {
-			b.registry, err = b.VerifyRegistry(ctx, country, registryID, accepted.ListSetDigests()...)
-		}
-		return err
-	}
-	if b.registry == nil {
-		_ = loadRegistry() // The update reports what it cannot correct.
-	}
-	if b.registry != nil && b.registry.VerifyHead(u.result.Shard, u.head) == nil {
-		return nil
-	}
-	if b.registryResult, err = b.Update(ctx, u.client, registryName, u.options); err != nil {
-		return err
-	}
-	if err := loadRegistry(); err != nil {
-		return err
-	}
-	return b.registry.VerifyHead(u.result.Shard, u.head)
-}
-
-// chooseHead gets the current head, and checks that the shard has not lost what the backup holds:
-// the records up to position, and the head previous, which may be nil.
-func (u *update) chooseHead(ctx context.Context, position uint64, previous *proof.Head) (err error) {
-	if previous != nil {
-		position = max(position, previous.Size)
-	}
-	name := u.result.Shard
-	if u.head, u.result.IsConfirmed, err = u.client.GetHead(ctx, name, 0); err != nil {
-		return err
-	}
-	if u.head.Size < position {
+	if u.head.Size < previous.Size {
 		code := entry.CodeNoQuorum
 		if u.result.IsConfirmed {
 			code = entry.CodeTruncated
 		}
-		return entry.Errorf(code, "shard %s ends at position %d, but its backup has %d; keep this backup, and check `chainlog status`", name, u.head.Size, position)
-	}
-	if previous == nil {
-		return nil
+		return entry.Errorf(code, "shard %s ends at position %d, but its backup has %d; keep this backup, and check `chainlog status`", name, u.head.Size, previous.Size)
 	}
 	evidence, err := u.client.CompareHeads(ctx, name, *previous, u.head)
 	if evidence != nil {
