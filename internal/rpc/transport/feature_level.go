@@ -18,6 +18,14 @@ const (
 
 var ownFeatureLevelName = featureLevelPrefix + strconv.Itoa(int(entry.LatestFeatureLevel))
 
+// CheckNodeLevel fails if maxLevel, which the named node has reported, is below requiredLevel. The first releases report 0.
+func CheckNodeLevel(name string, maxLevel, requiredLevel entry.FeatureLevel) error {
+	if maxLevel = max(maxLevel, entry.FeatureLevelInitial); maxLevel < requiredLevel {
+		return entry.Errorf(entry.CodeUnsafeChange, "node %s supports feature level %d, expected %d; upgrade it", name, maxLevel, requiredLevel)
+	}
+	return nil
+}
+
 // parseFeatureLevel returns 0 if text is not a number, and at most 255.
 func parseFeatureLevel(text string) entry.FeatureLevel {
 	level, _ := strconv.ParseUint(text, 10, 8)

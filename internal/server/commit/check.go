@@ -36,6 +36,8 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				if result.Err.Code == entry.CodeSequenceUsed {
 					pending.outcome = outcomeRejected
 				}
+			} else if result.Err = q.checkLevelSupport(&result.Prepared.Entry, state.GetRegistry()); result.Err != nil {
+				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else {

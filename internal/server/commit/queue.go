@@ -49,6 +49,8 @@ type Queue struct {
 	batch         admission.Batch[*attempt]
 	unchecked     []*attempt
 	heads         headWaiters
+	// levelSupport is the last success of confirmLevelSupport, or nil.
+	levelSupport atomic.Pointer[levelSupport]
 
 	// mutex guards the fields below, and each writer's admission.Source.
 	mutex     sync.Mutex

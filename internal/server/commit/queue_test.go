@@ -69,6 +69,10 @@ func (s *fakeShard) ConfirmTimestamp(context.Context) (int64, error) {
 
 func (*fakeShard) GetFeatureLevel() entry.FeatureLevel { return entry.LatestFeatureLevel }
 
+func (*fakeShard) CheckNodeSupport(context.Context, []entry.Node, entry.FeatureLevel) error {
+	return nil
+}
+
 func (*fakeShard) GetRegistryID() entry.Hash { return entry.Hash{} }
 
 func (*fakeShard) GetLatestTime() int64 { return time.Now().UnixMicro() }

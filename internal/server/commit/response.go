@@ -18,6 +18,7 @@ func (a *attempt) needsStorage() bool {
 
 // buildResponse returns the wire form of finished attempts.
 func (q *Queue) buildResponse(attempts []*attempt) *api.AppendResponse {
+	q.confirmLevelSupport(attempts)
 	q.confirmRejections(attempts)
 	slab, response := make([]api.AppendResult, len(attempts)), &api.AppendResponse{Results: make([]*api.AppendResult, len(attempts))}
 	var savedCount uint64

@@ -32,6 +32,8 @@ type Target interface {
 	GetLatestTime() int64
 	// GetFeatureLevel returns the country's level in this node's copy of the registry.
 	GetFeatureLevel() entry.FeatureLevel
+	// CheckNodeSupport asks nodes, and fails unless each reports that it supports level.
+	CheckNodeSupport(ctx context.Context, nodes []entry.Node, level entry.FeatureLevel) error
 	// GetRegistryID returns the shard ID of the country's registry.
 	GetRegistryID() entry.Hash
 	// Submit hands entries to the replica without blocking. Each tag must come back exactly once

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"slices"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/buildversion"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
@@ -16,6 +19,19 @@ func (n *Node) applyFeatureLevel(state *registry.State) error {
 	}
 	n.levelGate.SetRequiredLevel(level)
 	return nil
+}
+
+// checkNodeSupport fails unless each of nodes reports support for level. A missing answer gives a retriable error.
+func (n *Node) checkNodeSupport(ctx context.Context, nodes []entry.Node, level entry.FeatureLevel) (err error) {
+	peers := slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return node.Number == n.env.Self })
+	for i, status := range n.fetchStatuses(ctx, peers) {
+		if status == nil {
+			err = entry.Errorf(entry.CodeNotReady, "node %s does not answer, so it may not support feature level %d; start it, or replace or remove it", peers[i].Name, level)
+		} else if refusal := transport.CheckNodeLevel(peers[i].Name, entry.FeatureLevel(status.MaxFeatureLevel), level); refusal != nil {
+			return refusal
+		}
+	}
+	return err
 }
 
 // addVersions sets the fields of response that `upgrade status` reads.

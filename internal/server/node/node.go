@@ -395,7 +395,7 @@ func (n *Node) completeEnvironment() {
 	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
-	env.FindRunner = n.findRunner
+	env.FindRunner, env.CheckNodeSupport = n.findRunner, n.checkNodeSupport
 	env.CheckRegistry = (*registryReplica)(n).CheckServing
 	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
 		target := getTarget(node)

@@ -184,3 +184,8 @@ func (h storedHistory) GetRecord(position uint64) (entry.Record, entry.Hash, err
 func (t *commitTarget) GetFeatureLevel() entry.FeatureLevel {
 	return t.env.GetRegistry().GetFeatureLevel()
 }
+
+// CheckNodeSupport implements commit.Target.
+func (t *commitTarget) CheckNodeSupport(ctx context.Context, nodes []entry.Node, level entry.FeatureLevel) error {
+	return t.env.CheckNodeSupport(ctx, nodes, level)
+}

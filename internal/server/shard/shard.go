@@ -84,6 +84,8 @@ type Environment struct {
 	RegistryOwnerEpoch atomic.Uint64
 	// AuthenticateNode fails unless the caller is a node of the registry.
 	AuthenticateNode func(transport.Peer) error
+	// CheckNodeSupport implements the method of commit.Target.
+	CheckNodeSupport func(context.Context, []entry.Node, entry.FeatureLevel) error
 	// FindRunner returns the node's replica of another shard, or nil.
 	FindRunner func(entry.ShardName) *Runner
 	// GetPeerClient returns the PeerService of another node.

@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 // fixesByLevel describes what starts at each feature level.
@@ -94,14 +95,15 @@ func getMaxFeatureLevel(report *api.GetStatusResponse) entry.FeatureLevel {
 	return max(entry.FeatureLevel(report.MaxFeatureLevel), entry.FeatureLevelInitial)
 }
 
-// checkNodeSupport fails unless every node has reported support for LatestFeatureLevel.
+// checkNodeSupport fails unless every node has reported support for LatestFeatureLevel. The node that admits the change
+// checks that too, but one of an earlier release does not.
 func (s UpgradeStatus) checkNodeSupport() error {
 	for _, node := range s.Nodes {
 		if !node.IsReachable {
 			return newUnsafeChangeError("node %s does not answer, so it may not support feature level %d; start it, or replace or remove it", node.Name, s.LatestFeatureLevel)
 		}
-		if node.MaxFeatureLevel < s.LatestFeatureLevel {
-			return newUnsafeChangeError("node %s supports feature level %d, expected %d; upgrade it", node.Name, node.MaxFeatureLevel, s.LatestFeatureLevel)
+		if err := transport.CheckNodeLevel(node.Name, node.MaxFeatureLevel, s.LatestFeatureLevel); err != nil {
+			return err
 		}
 	}
 	return nil
