@@ -34,6 +34,7 @@ const (
 	problemDiskFull            = "disk_full"
 	problemDiskStalled         = "disk_stalled"
 	problemCertificate         = "certificate"
+	problemDivergedReplica     = "diverged_replica"
 	problemDuplicateNode       = "duplicate_node"
 	problemFormerReplicaFork   = "former_replica_fork"
 	problemNetworkNotAllowed   = "network_not_allowed"
@@ -53,13 +54,14 @@ var remedies = map[string]string{
 	problemDiskFull:            "free space in data_directory or move shards away with `chainlog shard move`; appends resume by themselves",
 	problemDiskStalled:         "check this node's disk; its shards are led by other nodes meanwhile",
 	problemCertificate:         "write a certificate of the node's key, from a CA of the registry, to certificate_file; no restart is needed",
+	problemDivergedReplica:     "either history may hold the valid receipts; the node quarantines its own and rejoins once its disk has space and a majority holds every position",
 	problemDuplicateNode:       "stop the process that does not run at that node's address in the registry",
 	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps; save this disk and replace it",
 	problemNetworkNotAllowed:   "add that address to the allowlist with `chainlog network set`",
 	problemNodeRemoved:         "stop this node and delete its data_directory",
 	problemObjectUnknown:       "no erasure reaches them; if a restore lost that shard, move or delete them",
 	problemLogErasureOverdue:   "check this node's disk, and that it can read the registry",
-	problemRecordsQuarantined:  "it may be the last copy of the receipts that a recovery gave up; the node may keep running while you move it",
+	problemRecordsQuarantined:  "it may be the last copy of the receipts that a recovery or a fork gave up; the node may keep running while you move it",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
 	problemRegistryFork:        "no epoch decides between the two histories; find the valid one with a recent head, then save and replace the disks of the nodes with the other",
 	problemRegistryWithheld:    "a recovery gave up those records; endorse it if the message asks for that, or else save this disk and replace it once the other replicas of its shards are current",

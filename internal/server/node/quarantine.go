@@ -18,21 +18,26 @@ import (
 // abandonmentCheckInterval separates the searches for replicas with abandoned records.
 const abandonmentCheckInterval = time.Second
 
-// runAbandonmentChecks requests the quarantine of each replica whose records a later epoch has abandoned, and reports
-// the quarantined ones. A former replica stays where it is, since eraseAbandoned reaches it there.
+// runAbandonmentChecks requests the quarantine of each replica whose records a later epoch has abandoned or
+// a majority contradicts, and reports the quarantined ones. A former replica stays where it is, since eraseAbandoned reaches it there.
 func (n *Node) runAbandonmentChecks(ctx context.Context) error {
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, abandonmentCheckInterval) {
 		n.health.recordProblem(n.logger, problemRecordsQuarantined, n.checkQuarantine(""))
+		var divergences error
 		for _, hosted := range n.listShards() {
+			canQuarantine, err := n.checkDivergence(ctx, hosted)
+			divergences = errors.Join(divergences, err)
 			isAbandoned := n.isDataReplicaAbandoned
 			if hosted.GetName().IsRegistry() {
 				isAbandoned = n.isRegistryReplicaAbandoned
 			}
-			if !n.health.hasProblem(problemDiskFull) && hosted.GetApplied().Position > 0 && isAbandoned(ctx, hosted) {
+			if !n.health.hasProblem(problemDiskFull) && hosted.GetApplied().Position > 0 && (canQuarantine || isAbandoned(ctx, hosted)) {
+				hosted.hasDiverged.Store(canQuarantine)
 				hosted.needsQuarantine.Store(true)
 				n.salvageRequests.Notify()
 			}
 		}
+		n.health.recordProblem(n.logger, problemDivergedReplica, divergences)
 	}
 	return nil
 }
@@ -80,7 +85,14 @@ func (f *registryFollower) quarantineShards() error {
 		if !hosted.needsQuarantine.Load() {
 			continue
 		}
-		f.logger.Warn("a recovery abandoned records of the replica, which moves to the quarantine", "shard", hosted.GetName(), "position", hosted.GetApplied().Position)
+		reason, listedName := "a recovery abandoned records of the replica", hosted.GetName()
+		if hosted.hasDiverged.Load() {
+			// No operator has accepted the loss of these records, so those of a registry are reported too.
+			if reason = "a majority contradicts the records of the replica"; listedName.IsRegistry() {
+				listedName = registrycopy.ForkedCopyName
+			}
+		}
+		f.logger.Warn(reason+", which moves to the quarantine", "shard", hosted.GetName(), "position", hosted.GetApplied().Position)
 		// The empty replica must not found its shard again.
 		if identity := f.env.Log.GetIdentity(); identity.HasFoundingFloor() {
 			definition, _ := f.version.GetShard(hosted.GetName())
@@ -88,7 +100,7 @@ func (f *registryFollower) quarantineShards() error {
 		}
 		f.updateShards(nil, []*hostedShard{hosted})
 		f.isIncomplete = true
-		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Quarantine()); err != nil {
+		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Quarantine(listedName)); err != nil {
 			return err
 		}
 		f.health.recordProblem(f.logger, problemRecordsQuarantined, f.checkQuarantine(""))
@@ -106,8 +118,8 @@ func (n *Node) checkQuarantine(name entry.ShardName) error {
 		switch found := shards[directory]; {
 		case name != "" && found != name, found.IsRegistry(), registrycopy.IsStorageName(found, registryName):
 		case found == registrycopy.ForkedCopyName:
-			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps a history of %s in %s, from a recovery that the current history does not record; "+
-				"if that recovery was the later one, repeat the registry's changes since then; then delete the directory", n.config.Name, registryName, path)
+			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps a history of %s in %s, from a recovery that the current history does not record, or from a fork; "+
+				"if that history was the valid one, repeat the registry's changes since then; then delete the directory", n.config.Name, registryName, path)
 		default:
 			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps an abandoned history of %s in %s, which no erasure reaches; save it elsewhere or delete it", n.config.Name, found, path)
 		}

@@ -39,6 +39,7 @@ type hostedShard struct {
 	archiveTask     sync.WaitGroup
 	ownership       atomic.Pointer[ownershipCheck]
 	needsQuarantine atomic.Bool
+	hasDiverged     atomic.Bool
 	abandoned       abandonedErasure
 }
 

@@ -20,10 +20,10 @@ func (s *Runner) GetGroupEpochNumber() (number uint64, isKnown bool) {
 	return max(current.EpochNumber, s.GetEpochNumber()), len(current.Voters) > 0
 }
 
-// Quarantine moves the records of a stopped replica to the store's quarantine. As in Remove, the log goes first.
-func (s *Runner) Quarantine() error {
+// Quarantine moves the records of a stopped replica to the store's quarantine, under listedName. As in Remove, the log goes first.
+func (s *Runner) Quarantine(listedName entry.ShardName) error {
 	if err := s.log.Remove(); err != nil {
 		return err
 	}
-	return s.env.Store.QuarantineShard(s.name, s.name)
+	return s.env.Store.QuarantineShard(s.name, listedName)
 }
