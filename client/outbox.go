@@ -31,6 +31,9 @@ const (
 
 // An outbox is one bbolt file. The bucket names carry the format version.
 var (
+	// versionBucket holds queueBucket. Version 1 has that at the top level, and its programs refuse a file without it there.
+	// They would take the records of a port without a shard for damaged ones, and drop them.
+	versionBucket = []byte("chainlog-outbox/2")
 	// queueBucket maps a big-endian counter to the ID of an entry that has no final result. See also requeuedPrefix.
 	queueBucket = []byte("queue/1")
 	// entriesBucket maps an ID to an encoded outboxRecord.
@@ -222,18 +225,29 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	return outbox, nil
 }
 
+// createBuckets initializes an empty file, and migrates one of version 1.
 func createBuckets(tx *bbolt.Tx) error {
-	if tx.Bucket(queueBucket) != nil {
+	if tx.Bucket(versionBucket) != nil {
 		return nil
 	}
-	if name, _ := tx.Cursor().First(); name != nil {
-		return entry.Errorf(entry.CodeUnsupportedVersion, "the outbox has bucket %q, expected %q; open it with the program version that wrote it", name, entriesBucket)
+	isVersion1 := tx.Bucket(queueBucket) != nil
+	if name, _ := tx.Cursor().First(); name != nil && !isVersion1 {
+		return entry.Errorf(entry.CodeUnsupportedVersion, "the outbox has bucket %q, expected %q; open it with the program version that wrote it", name, versionBucket)
 	}
-	_, queueErr := tx.CreateBucket(queueBucket)
+	parent, err := tx.CreateBucket(versionBucket)
+	if err != nil {
+		return err
+	}
+	if isVersion1 {
+		return tx.MoveBucket(queueBucket, nil, parent)
+	}
+	_, queueErr := parent.CreateBucket(queueBucket)
 	_, entriesErr := tx.CreateBucket(entriesBucket)
 	_, shardErr := tx.CreateBucket(shardBucket)
 	return cmp.Or(queueErr, entriesErr, shardErr)
 }
+
+func getQueue(tx *bbolt.Tx) *bbolt.Bucket { return tx.Bucket(versionBucket).Bucket(queueBucket) }
 
 func (o *Outbox) convertError(err error) error {
 	if err == nil {
@@ -265,7 +279,7 @@ func (o *Outbox) runReadTransaction(read func(*bbolt.Tx) error) error {
 // precedes all queued entries that were not lost.
 func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
-		queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
+		queue, records := getQueue(tx), tx.Bucket(entriesBucket)
 		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
 		now, maxEntryBytes := getFinishTime(tx), 0
 		var isSuperseded map[string]bool
@@ -381,7 +395,7 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 // CountQueued returns the number of entries that have no final result.
 func (o *Outbox) CountQueued() (count int, _ error) {
 	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		queue := tx.Bucket(queueBucket)
+		queue := getQueue(tx)
 		cursor := queue.Cursor()
 		first, _ := cursor.First()
 		for ; isRequeued(first); first, _ = cursor.Next() {

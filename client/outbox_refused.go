@@ -94,7 +94,7 @@ func findSuperseded(tx *bbolt.Tx, entries []OutboxEntry) map[string]bool {
 }
 
 func findQueuedKeys(tx *bbolt.Tx) map[keyPrefix]bool {
-	isQueued, cursor := map[keyPrefix]bool{}, tx.Bucket(queueBucket).Cursor()
+	isQueued, cursor := map[keyPrefix]bool{}, getQueue(tx).Cursor()
 	for _, id := cursor.First(); id != nil; _, id = cursor.Next() {
 		// Upload reports a damaged record.
 		record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))

@@ -88,9 +88,13 @@ func (c *Client) verifyResponse(ctx context.Context, shard *sharedShard, respons
 		return results, nil
 	}
 	head, snapshot, err := c.verifyReceiptHead(ctx, shard.name, message, root)
+	var header verifier.FileHeader
+	if len(paths) > 0 && err == nil {
+		header = verifier.NewFileHeader(verifier.FormatReceipt, shard.name, snapshot.log)
+	}
 	for i := 0; i < len(paths) && err == nil; i++ {
 		if claims[i].sent.data != nil {
-			err = claims[i].attachProof(verifier.NewFileHeader(verifier.FormatReceipt, shard.name, snapshot.log), head, paths[i])
+			err = claims[i].attachProof(header, head, paths[i])
 		}
 	}
 	if err != nil {

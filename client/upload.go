@@ -117,7 +117,7 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 // entry ends the batch, or is returned alone and without content.
 func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 	err := u.runReadTransaction(func(tx *bbolt.Tx) error {
-		cursor, records, sizeBytes := tx.Bucket(queueBucket).Cursor(), tx.Bucket(entriesBucket), 0
+		cursor, records, sizeBytes := getQueue(tx).Cursor(), tx.Bucket(entriesBucket), 0
 		for key, id := cursor.First(); key != nil; key, id = cursor.Next() {
 			if len(batch) > 0 && isRequeued(key) != isRequeued(batch[0].queueKey) {
 				break
@@ -147,7 +147,7 @@ func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 func (u *upload) dequeueDamaged(damaged queuedEntry) error {
 	u.damageErr = errors.Join(u.damageErr, entry.Errorf(entry.CodeCorruptData,
 		"the queued entry with ID %x in outbox %s is damaged, and may not be in the log; compare its input with the shard", damaged.id, u.database.Path()))
-	return u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(queueBucket).Delete(damaged.queueKey) }))
+	return u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return getQueue(tx).Delete(damaged.queueKey) }))
 }
 
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
@@ -217,7 +217,7 @@ func (u *upload) keepUnauthorized(first queuedEntry, refusal *entry.Error) error
 	if u.IsUnordered && !u.isPassed[string(first.id)] {
 		u.isPassed[string(first.id)] = true
 		return u.convertError(u.database.Update(func(tx *bbolt.Tx) error {
-			return cmp.Or(tx.Bucket(queueBucket).Delete(first.queueKey), pushQueuedID(tx.Bucket(queueBucket), first.id))
+			return cmp.Or(getQueue(tx).Delete(first.queueKey), pushQueuedID(getQueue(tx), first.id))
 		}))
 	}
 	return entry.Errorf(refusal.Code, "a queued entry with key %.200q waits for a grant: %s", first.content.Events[0].Key, refusal.Message)
@@ -323,7 +323,7 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 }
 
 func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
-	queue, records := tx.Bucket(queueBucket), tx.Bucket(entriesBucket)
+	queue, records := getQueue(tx), tx.Bucket(entriesBucket)
 	var err error
 	for _, last := range slices.Backward(batch) {
 		if last.record.outcome == Saved {

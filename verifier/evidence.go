@@ -17,7 +17,9 @@ const (
 	FormatExport = "chainlog-export"
 )
 
-const fileVersion = 1
+// A file's version is the feature level of its registry, so that a program below that level refuses the file and does
+// not call its records forged. Earlier releases wrote initialFileVersion at every level.
+const initialFileVersion = 1
 
 // Trust is everything that an offline check takes on trust.
 type Trust struct {
@@ -69,6 +71,27 @@ func (l *RegistryLog) Verify(country string, trust Trust) (*Registry, error) {
 	return v.registry, v.registry.VerifyOwnHead(l.Head, trust.ReplicaSets)
 }
 
+// findFeatureLevel returns the highest level that a record sets. It verifies nothing.
+func (l *RegistryLog) findFeatureLevel() entry.FeatureLevel {
+	level := entry.FeatureLevelInitial
+	for _, record := range l.Records {
+		var changes []entry.Change
+		switch decoded, err := entry.Decode(record.Data); {
+		case err != nil:
+		case decoded.Kind == entry.KindGenesis:
+			changes = decoded.Genesis.Changes
+		case decoded.Kind == entry.KindConfigure:
+			changes = decoded.Configure.Changes
+		}
+		for _, change := range changes {
+			if change, setsLevel := change.(entry.SetFeatureLevel); setsLevel {
+				level = max(level, change.Level)
+			}
+		}
+	}
+	return level
+}
+
 // FileHeader starts every proof file, fork file and export manifest.
 type FileHeader struct {
 	Format   string          `json:"format"`
@@ -77,16 +100,22 @@ type FileHeader struct {
 	Registry RegistryLog     `json:"registry"`
 }
 
-// NewFileHeader returns the header of a file in the current version.
+// NewFileHeader returns the header of a file whose version is the feature level of registryLog.
 func NewFileHeader(format string, shard entry.ShardName, registryLog RegistryLog) FileHeader {
-	return FileHeader{Format: format, Version: fileVersion, Shard: shard, Registry: registryLog}
+	return FileHeader{Format: format, Version: int(registryLog.findFeatureLevel()), Shard: shard, Registry: registryLog}
 }
 
 // VerifyHeader checks the format, the version and the registry, and that heads belong to the shard
 // and have a majority. It returns the registry's state.
 func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Head) (*Registry, error) {
-	if h.Format != format || h.Version != fileVersion {
-		return nil, entry.Errorf(entry.CodeUnsupportedVersion, "file is %.80q version %d, expected %q version %d", h.Format, h.Version, format, fileVersion)
+	if h.Format != format {
+		return nil, entry.Errorf(entry.CodeUnsupportedVersion, "file has format %.80q, expected %q", h.Format, format)
+	}
+	if err := checkFileVersion(h.Version); err != nil {
+		return nil, err
+	}
+	if level := h.Registry.findFeatureLevel(); h.Version != initialFileVersion && h.Version != int(level) {
+		return nil, newProofError("file has version %d, but its registry is at feature level %d", h.Version, level)
 	}
 	if len(heads) > 0 {
 		if name, _, err := proof.ParseOrigin(heads[0].Origin); err != nil || name != h.Shard {
@@ -105,10 +134,26 @@ func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Hea
 	return state, nil
 }
 
+func checkFileVersion(version int) error {
+	if version < initialFileVersion || version > int(entry.LatestFeatureLevel) {
+		return entry.Errorf(entry.CodeUnsupportedVersion, "file has version %d; this program reads versions %d to %d", version, initialFileVersion, entry.LatestFeatureLevel)
+	}
+	return nil
+}
+
 // DecodeFile decodes the JSON of a *ProofFile, a *ForkFile or an export manifest into file. Unlike
 // json.Unmarshal it refuses unknown, missing and duplicate members and values that are not canonical, so that
 // no alteration of a file goes unnoticed.
 func DecodeFile(data []byte, file any) error {
+	// A later version may have other members.
+	var header struct {
+		Version int `json:"version"`
+	}
+	if json.Unmarshal(data, &header) == nil && header.Version > initialFileVersion {
+		if err := checkFileVersion(header.Version); err != nil {
+			return err
+		}
+	}
 	if err := json.Unmarshal(data, file); err != nil {
 		return newProofError("file does not decode: %v", err)
 	}

@@ -182,6 +182,13 @@ func (f *portFixture) buildVectors() portVectorFile {
 		// An event, the revocation of an inherited grant, and an inherit entry.
 		Proofs: []*verifier.ProofFile{f.buildProof(f.eventPosition), f.buildProof(f.eventPosition + 1), f.buildProof(f.port.Admin.Grant)},
 	}
+	// The vectors are frozen in version 1, in which release 9733fbdfae7e wrote the files of feature level 2.
+	for _, file := range vectors.Proofs {
+		file.Version = 1
+	}
+	for _, history := range vectors.Histories {
+		history.File.Version = 1
+	}
 	alterations := listImportAlterations()
 	for _, name := range slices.Sorted(maps.Keys(alterations)) {
 		altered := newSplitFixture(f.t)

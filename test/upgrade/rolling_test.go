@@ -24,16 +24,20 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// previousRelease is the commit whose nodes and writers can run beside this one's.
-const previousRelease = "c66c6c60ddc0"
+// The released commits. The nodes and writers of the last two can run beside this one's.
+const (
+	firstRelease    = "85b67b10b040"
+	previousRelease = "c66c6c60ddc0"
+	latestRelease   = "9733fbdfae7e"
+)
 
-// buildPreviousRelease needs a checkout with that commit, unlike a source archive.
-func buildPreviousRelease(t *testing.T) string {
+// buildRelease needs a checkout with commit, unlike a source archive.
+func buildRelease(t *testing.T, commit string) string {
 	testutil.SkipIfShort(t)
 	directory, git := t.TempDir(), []string{"-C", harness.GetModuleRoot()}
-	testutil.RequirePrerequisite(t, "git and commit "+previousRelease, exec.Command("git", append(git, "cat-file", "-e", previousRelease)...).Run())
+	testutil.RequirePrerequisite(t, "git and commit "+commit, exec.Command("git", append(git, "cat-file", "-e", commit)...).Run())
 	for _, command := range []*exec.Cmd{
-		exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease)...),
+		exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), commit)...),
 		exec.Command("tar", "-xf", "source.tar"),
 		exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", "chainlog", "./cmd/chainlog"),
 	} {
@@ -46,10 +50,11 @@ func buildPreviousRelease(t *testing.T) string {
 }
 
 // startPreviousCluster starts a country that executable has created, with that program on each node and view.
-func startPreviousCluster(t *testing.T, executable string) *harness.Cluster {
-	harness.LockFixedPorts(t, previousRelease)
+func startPreviousCluster(t *testing.T, executable, commit string) *harness.Cluster {
+	harness.LockFixedPorts(t, commit)
+	basePort := map[string]string{previousRelease: "9740", latestRelease: "9780"}[commit]
 	directory := t.TempDir()
-	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", "9740")
+	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", basePort)
 	output := testutil.Must(dev.StdoutPipe())
 	testutil.RequireNoError(t, dev.Start())
 	for lines := bufio.NewScanner(output); lines.Scan(); {
@@ -138,9 +143,18 @@ func startReader(t *testing.T, executable string, cluster *harness.Cluster, argu
 }
 
 func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+	checkRollingUpgrade(t, previousRelease, entry.FeatureLevelInitial)
+}
+
+func TestLatestReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+	checkRollingUpgrade(t, latestRelease, entry.FeatureLevelRecordedFacts)
+}
+
+// checkRollingUpgrade upgrades a country that the release at commit has created, at its highest feature level.
+func checkRollingUpgrade(t *testing.T, commit string, level entry.FeatureLevel) {
 	t.Parallel()
-	previous := buildPreviousRelease(t)
-	cluster, outboxDirectory := startPreviousCluster(t, previous), t.TempDir()
+	previous := buildRelease(t, commit)
+	cluster, outboxDirectory := startPreviousCluster(t, previous, commit), t.TempDir()
 	writers := []*appendProcess{
 		startAppendProcess(t, previous, cluster, "country", "nl"),
 		startAppendProcess(t, previous, cluster, "port", "nl/rtm"),
@@ -148,7 +162,7 @@ func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	for _, node := range cluster.Nodes {
 		waitForResults(t, writers)
-		if result := cluster.Run("", "upgrade", "finalize", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "node "+node.Name+" supports feature level 1") {
+		if result := cluster.Run("", "upgrade", "finalize", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, fmt.Sprintf("node %s supports feature level %d", node.Name, level)) {
 			t.Fatalf("expected a refusal that names %s: %s", node.Name, result)
 		}
 		node.Stop()
@@ -164,9 +178,9 @@ func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	load := cluster.StartLoad("nl/rtm", 1)
 	waitForResults(t, writers)
 	status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "status", "nl"))
-	if status.FeatureLevel != entry.FeatureLevelInitial || len(status.PendingFixes) == 0 ||
+	if status.FeatureLevel != level || len(status.PendingFixes) == 0 ||
 		!slices.ContainsFunc(status.OutdatedClients, func(c operator.OutdatedClient) bool { return c.PublicKey == cluster.Client.GetSigner().GetPublicKey() }) {
-		t.Errorf("the status is %+v, expected level 1, pending fixes and the writers' key", status)
+		t.Errorf("the status is %+v, expected level %d, pending fixes and the writers' key", status, level)
 	}
 	if result := harness.Run(t, "", "--config", cluster.ConfigPath, "status", "--wait"); !strings.Contains(result.Stdout, "upgrade finalize nl") {
 		t.Errorf("expected the pending fixes: %s", result)

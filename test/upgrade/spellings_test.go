@@ -14,8 +14,8 @@ import (
 func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 	t.Parallel()
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "HTTPS://BRAND.EXAMPLE/00/195212340000000010"
-	previous := buildPreviousRelease(t)
-	cluster := startPreviousCluster(t, previous)
+	previous := buildRelease(t, previousRelease)
+	cluster := startPreviousCluster(t, previous, previousRelease)
 	holdPosition := appendWithExecutable(t, previous, cluster, fmt.Sprintf(`{"key":%q,"type":"customs_hold"}`, storedKey))
 	for _, node := range cluster.Nodes {
 		node.Stop()

@@ -28,7 +28,7 @@ type release struct {
 
 // runOnEachRelease runs test on the archive that generate.sh made with each release.
 func runOnEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, commit := range []string{"85b67b10b040", previousRelease} {
+	for _, commit := range []string{firstRelease, previousRelease, latestRelease} {
 		t.Run(commit, func(t *testing.T) { test(t, extractArchive(t, "testdata/"+commit+".zip")) })
 	}
 }

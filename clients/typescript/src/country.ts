@@ -42,6 +42,8 @@ export async function sleepUntilAborted(durationMs: number, signal: AbortSignal)
 export class Country {
   /** The records behind the latest result of `getRegistry`. */
   registryLog: RegistryLog = { records: [], head: "" };
+  /** The feature level of `registryLog`. */
+  featureLevel = 1;
   private registry: Registry | undefined;
   private readonly endpoints = new Map<string, Endpoint>();
   /** The name of the node to call first, by shard. */
@@ -256,6 +258,7 @@ export class Country {
       }
       this.registry = registry;
       this.registryLog = registryLog;
+      this.featureLevel = registry.featureLevel;
       return;
     }
   }

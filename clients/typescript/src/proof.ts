@@ -9,7 +9,7 @@ import { comparePositions, type DecodedRecord, type HashedRecord, hashRecord } f
 import type { Shard } from "./registry.js";
 import { bytesSchema, fileSchema, hashSchema, parseJson, positionSchema, recordSchema } from "./schemas.js";
 import { copyGrantPath, createInitialState, decodeGrantState, encodeGrantState, type Grant } from "./state.js";
-import { type Trust, verifyFileHead, verifyRegistry } from "./trust.js";
+import { type Trust, verifyFileHead, verifyFileRegistry } from "./trust.js";
 import { type JudgedRecord, Verifier } from "./verifier.js";
 
 const pathSchema = z.array(hashSchema);
@@ -170,7 +170,7 @@ export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = 
 /** Verifies the text of fork evidence, and returns the two conflicting heads. */
 export function verifyForkEvidence(text: string, trust: Trust): [Head, Head] {
   const file = parseJson(text, forkSchema, "invalid_proof");
-  const shard = verifyRegistry(trust, file.shard, file.registry).getShard(file.shard);
+  const shard = verifyFileRegistry(trust, file).getShard(file.shard);
   const first = verifyHead(file.first_head, shard);
   const second = verifyHead(file.second_head, shard);
   ensure(!file.prefix_root.equals(first.root), "invalid_proof", "prefix_root equals the first head's root");

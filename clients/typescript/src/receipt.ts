@@ -28,14 +28,17 @@ export class Receipt {
   // These are hidden from console.log, because the record has the events' content.
   readonly #registry: RegistryLog;
   readonly #record: ProvedRecord;
+  readonly #featureLevel: number;
 
-  /** `head` is the signed note that includes the entry. */
+  /** `head` is the signed note that includes the entry, and `featureLevel` is that of `registry`. */
   constructor(
     readonly shard: string,
     readonly head: string,
     registry: RegistryLog,
     record: ProvedRecord,
+    featureLevel: number,
   ) {
+    this.#featureLevel = featureLevel;
     this.#registry = registry;
     this.#record = record;
   }
@@ -48,7 +51,7 @@ export class Receipt {
       previous_chain_hash: this.#record.previous_chain_hash.toString("hex"),
       inclusion_path: this.#record.inclusion_path.map((hash) => hash.toString("hex")),
     };
-    return `${JSON.stringify({ format: FORMAT, version: 1, shard: this.shard, registry, head: this.head, record })}\n`;
+    return `${JSON.stringify({ format: FORMAT, version: this.#featureLevel, shard: this.shard, registry, head: this.head, record })}\n`;
   }
 
   /** Writes `encodeFile` to a new file that only its owner can read. It fails if `path` exists. */
@@ -95,7 +98,8 @@ export async function verifySavedResponse(
     shard,
   );
   const proved = { ...record, previous_chain_hash: previousChainHash, inclusion_path: leafProof.path };
-  return { position, chainHash, receipt: new Receipt(shardName, note, country.registryLog, proved) };
+  const receipt = new Receipt(shardName, note, country.registryLog, proved, country.featureLevel);
+  return { position, chainHash, receipt };
 }
 
 /** What a receipt file shows. The signer's authority rests on the majority that signed the head. */

@@ -23,6 +23,9 @@ export const bytesSchema = z
 /** A JSON number that is a position or an index. */
 export const positionSchema = z.int().nonnegative().transform(BigInt);
 
+/** The highest feature level that this library supports. */
+export const MAX_FEATURE_LEVEL = 3;
+
 /** A `record` of a proof file or an export. */
 export const recordSchema = z.strictObject({
   position: positionSchema,
@@ -32,7 +35,8 @@ export const recordSchema = z.strictObject({
 
 /** The members that proof files, fork evidence and export manifests share. */
 export const fileSchema = z.strictObject({
-  version: z.literal(1),
+  /** The feature level of `registry`. Earlier releases wrote 1 at every level. */
+  version: z.int().min(1).max(MAX_FEATURE_LEVEL),
   shard: z.string().regex(SHARD_NAME_PATTERN),
   registry: z.strictObject({ records: z.array(recordSchema), head: z.string() }),
 });
@@ -49,6 +53,15 @@ export function parseJson<T>(text: string, schema: z.ZodType<T>, errorCode: stri
       throw new SyntaxError("an object has a duplicate member");
     return schema.parse(value);
   } catch (error) {
+    // A later version may have other members.
+    if (
+      error instanceof z.ZodError &&
+      error.issues.some(({ code, path }) => code === "too_big" && path.join() === "version")
+    )
+      throw new ChainlogError(
+        "unsupported_version",
+        `the file's version is above ${MAX_FEATURE_LEVEL}; upgrade this library`,
+      );
     throw new ChainlogError(errorCode, error instanceof z.ZodError ? z.prettifyError(error) : String(error));
   }
 }

@@ -9,7 +9,7 @@ import { createCertificate } from "./certificate.js";
 import type { RegisteredNode } from "./changes.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { exportPublicKey, type SigningKey } from "./keys.js";
-import { parseJson } from "./schemas.js";
+import { MAX_FEATURE_LEVEL, parseJson } from "./schemas.js";
 
 /** A node that sends nothing for this long is abandoned, so that the deadline leaves time for another. */
 const IDLE_TIMEOUT_MS = 3000;
@@ -17,8 +17,7 @@ const IDLE_TIMEOUT_MS = 3000;
 const MIN_UPLOAD_BYTES_PER_MS = 4;
 /** A message of 16 MiB in base64, with its JSON framing. */
 const MAX_RESPONSE_SIZE = 24 << 20;
-/** These state the highest feature level that this library supports. */
-const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": "3" };
+const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": String(MAX_FEATURE_LEVEL) };
 
 /** A failure before any byte of the request was sent. */
 export class ConnectionError extends ChainlogError {}

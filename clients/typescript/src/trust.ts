@@ -67,13 +67,21 @@ export function verifyRegistry(
   return registry;
 }
 
+/** Verifies the registry of a proof file, fork evidence or an export manifest, and that the file's version fits it. */
+export function verifyFileRegistry(trust: Trust, file: z.infer<typeof fileSchema>): Registry {
+  const registry = verifyRegistry(trust, file.shard, file.registry);
+  const detail = `the file has version ${file.version}, but its registry is at feature level ${registry.featureLevel}`;
+  ensure(file.version === 1 || file.version === registry.featureLevel, "invalid_proof", detail);
+  return registry;
+}
+
 /** Verifies the registry and the head of a proof file or an export manifest, and the head's cosignatures. */
 export function verifyFileHead(
   trust: Trust,
   file: z.infer<typeof fileSchema> & { head: string },
   policy: WitnessPolicy,
 ): { registry: Registry; shard: Shard; head: Head } {
-  const registry = verifyRegistry(trust, file.shard, file.registry);
+  const registry = verifyFileRegistry(trust, file);
   const shard = registry.getShard(file.shard);
   const head = verifyHead(file.head, shard);
   checkCosignatures(head, registry, policy);

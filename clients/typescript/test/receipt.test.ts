@@ -5,6 +5,7 @@ import { after, test } from "node:test";
 import type { Response } from "../src/api.js";
 import { verifyReceipt } from "../src/index.js";
 import { computeLeafProof, Frontier, verifyInclusion } from "../src/merkle.js";
+import { MAX_FEATURE_LEVEL } from "../src/schemas.js";
 import { Endpoint } from "../src/transport.js";
 import { alterResponses, Cluster, getReceipt, SHARD } from "./cluster.js";
 import { flipBit } from "./mutations.js";
@@ -29,6 +30,13 @@ test("a writer without the read permission keeps a receipt that both implementat
   assert.deepEqual([record.position, record.chainHash], [result.position, result.chainHash]);
   const [output] = await cluster.runCommand<{ chain_hash: string }>("verify", path);
   assert.equal(output?.chain_hash, result.chainHash.toString("hex"));
+
+  const file = JSON.parse(result.receipt.encodeFile()) as { version: number };
+  const verifyWithVersion = (version: number) => verifyReceipt(JSON.stringify({ ...file, version }), cluster.trust);
+  assert.equal(file.version, MAX_FEATURE_LEVEL);
+  assert.equal(verifyWithVersion(1).record.position, result.position);
+  assert.throws(() => verifyWithVersion(2), { code: "invalid_proof" });
+  assert.throws(() => verifyWithVersion(MAX_FEATURE_LEVEL + 1), { code: "unsupported_version" });
 
   await cluster.appendByCommand("revoke", "--grant", String(grant));
   assert.deepEqual(getReceipt(await client.submitEntry(SHARD, record.data)), getReceipt(result));

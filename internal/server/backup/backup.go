@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 has the layout of version 1. Its storage may hold records and files that an earlier release takes for damage.
+	formatVersion = 2
 
 	manifestName     = "backup.json"
 	storageDirectory = "storage"
@@ -78,13 +79,20 @@ func readManifest(directory string) (found manifest, err error) {
 	if expected := cmp.Or(found.VersionCopy, 1); found.Version != expected {
 		return found, entry.Errorf(entry.CodeCorruptData, "%s in %s is damaged: version is %d, expected %d", manifestName, directory, found.Version, expected)
 	}
-	if found.Version != formatVersion {
-		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads version %d", directory, found.Version, formatVersion)
+	if found.Version < 1 || found.Version > formatVersion {
+		return found, entry.Errorf(entry.CodeUnsupportedVersion, "the backup in %s has version %d; this program reads versions 1 to %d", directory, found.Version, formatVersion)
 	}
 	return found, nil
 }
 
-// Create is Open that first makes a missing or empty directory the backup of a country.
+// writeManifest replaces the manifest by updated, in the current format version.
+func writeManifest(directory string, updated manifest) error {
+	updated.Version, updated.VersionCopy = formatVersion, formatVersion
+	return fileutil.WriteJSON(filepath.Join(directory, manifestName), updated, 0o600)
+}
+
+// Create is Open for an update. It makes a missing or empty directory the backup of a country,
+// and raises the format version of an earlier release's backup.
 func Create(directory, country string, registryID entry.Hash, logger *slog.Logger) (*Backup, error) {
 	if err := fileutil.CreateDirectory(directory); err != nil {
 		return nil, err
@@ -98,11 +106,22 @@ func Create(directory, country string, registryID entry.Hash, logger *slog.Logge
 		isEmpty = isEmpty && (strings.HasPrefix(file.Name(), ".") || file.Name() == "lost+found")
 	}
 	if isEmpty {
-		if err := fileutil.WriteJSON(filepath.Join(directory, manifestName), manifest{Version: formatVersion, Country: country, RegistryID: registryID}, 0o600); err != nil {
+		if err := writeManifest(directory, manifest{Country: country, RegistryID: registryID}); err != nil {
 			return nil, err
 		}
 	}
-	return Open(directory, country, registryID, logger)
+	b, err := Open(directory, country, registryID, logger)
+	if err != nil {
+		return nil, err
+	}
+	current, err := readManifest(directory)
+	if err == nil && current.Version < formatVersion {
+		err = writeManifest(directory, current)
+	}
+	if err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	return b, nil
 }
 
 // Open opens and locks the backup of the country whose registry has registryID. It repairs a damaged or lost manifest.
@@ -151,7 +170,7 @@ func (b *Backup) repairManifest(country string, registryID entry.Hash) error {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name entry.ShardName) bool { return !hasHeadFile(b.directory, name) })
-	return fileutil.WriteJSON(filepath.Join(b.directory, manifestName), manifest{Version: formatVersion, Country: country, RegistryID: registryID, Shards: names}, 0o600)
+	return writeManifest(b.directory, manifest{Country: country, RegistryID: registryID, Shards: names})
 }
 
 func hasHeadFile(directory string, name entry.ShardName) bool {
@@ -209,5 +228,5 @@ func (b *Backup) recordCompletion(name entry.ShardName, head proof.Head) error {
 		return err
 	}
 	current.Shards = append(current.Shards, name)
-	return fileutil.WriteJSON(filepath.Join(b.directory, manifestName), current, 0o600)
+	return writeManifest(b.directory, current)
 }

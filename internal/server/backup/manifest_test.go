@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,7 +57,10 @@ func TestOpenRepairsADamagedManifestVersion(t *testing.T) {
 	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
 	path, damaged := filepath.Join(directory, manifestName), testutil.Must(readManifest(directory))
 	expected := testutil.Must(os.ReadFile(path))
-	for damaged.Version = 2; damaged.Version <= 9; damaged.Version++ {
+	for damaged.Version = 1; damaged.Version <= 9; damaged.Version++ {
+		if damaged.Version == formatVersion {
+			continue
+		}
 		testutil.RequireNoError(t, fileutil.WriteJSON(path, damaged, 0o600))
 		_, _, err := Check(t.Context(), directory, nil, func(int) {})
 		testutil.RequireCode(t, err, entry.CodeCorruptData)
@@ -72,7 +76,7 @@ func TestOpenRepairsADamagedManifestVersion(t *testing.T) {
 func TestOpenLeavesTheManifestOfALaterFormatUnchanged(t *testing.T) {
 	log, directory := logtest.NewLog(t), t.TempDir()
 	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
-	path, expected := filepath.Join(directory, manifestName), []byte(`{"version": 2, "version_copy": 2}`)
+	path, expected := filepath.Join(directory, manifestName), fmt.Appendf(nil, `{"version": %d, "version_copy": %[1]d}`, formatVersion+1)
 	testutil.RequireNoError(t, os.WriteFile(path, expected, 0o600))
 	_, err := Open(directory, "nl", log.Country.Registry.ID, slog.Default())
 	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)

@@ -90,6 +90,12 @@ func Open(directory string, options Options, logger *slog.Logger) (*Log, error) 
 		logger.Warn("the write-ahead log has lost synced records; replicas keep the rest until they have rejoined their peers",
 			"directory", directory, "marker", report.Marker, "damage", fmt.Sprint(report.Damage))
 	case !hasLostWrites && report.Marker == wal.MarkerCurrent && !options.IsMarkerRestorable && log.identity.Version != 0:
+		// EnableMarker writes a batch, so that earlier releases refuse the data directory before any replica changes it.
+		if report.HasEarlierVersion {
+			if err := log.wal.EnableMarker(); err != nil {
+				return nil, errors.Join(err, log.Close())
+			}
+		}
 		return log, nil
 	}
 	if hasLostWrites {

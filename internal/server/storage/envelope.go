@@ -13,8 +13,9 @@ import (
 const (
 	// formatVersion is the version of every other file that this package writes.
 	formatVersion = 1
-	// evictedStateVersion is that of a state file with an evicted position, which a reader of formatVersion would drop.
-	evictedStateVersion = 2
+	// stateVersion is that of a state file, and so covers its shard's directory. Version 2 added evicted positions.
+	// Version 3 added packed checkpoint states, and records of feature levels 2 and 3.
+	stateVersion = 3
 )
 
 // Each type of file starts with its own magic string.
@@ -53,7 +54,7 @@ func decodeEnvelope(name, magic string, data []byte) ([]byte, error) {
 		crc32.Checksum(data[:end], castagnoli) != binary.BigEndian.Uint32(data[end:]) {
 		return nil, &CorruptionError{File: name, Reason: "checksum mismatch"}
 	}
-	if version := data[magicBytes]; version != formatVersion && (magic != magicState || version != evictedStateVersion) {
+	if version := data[magicBytes]; version != formatVersion && (magic != magicState || version < formatVersion || version > stateVersion) {
 		return nil, fmt.Errorf("file %s has format version %d, which this build does not read: upgrade chainlog", name, version)
 	}
 	return data[magicBytes+1 : end], nil

@@ -61,13 +61,6 @@ func (s *shardState) listKeptIDs() []uint64 {
 	return ids
 }
 
-func (s *shardState) getFormatVersion() byte {
-	if s.Log.EvictedPosition > 0 || s.Prefix != nil && s.Prefix.EvictedPosition > 0 {
-		return evictedStateVersion
-	}
-	return formatVersion
-}
-
 // ShardStore is the storage of one replica. One goroutine at a time may call Append
 // and StartAt; every other method is safe for concurrent use with anything.
 //

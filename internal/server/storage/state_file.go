@@ -51,7 +51,7 @@ func writeStateFiles(files FileStore, directory string, state shardState) error 
 	if err != nil {
 		return err
 	}
-	data := encodeVersionedEnvelope(magicState, state.getFormatVersion(), payload)
+	data := encodeVersionedEnvelope(magicState, stateVersion, payload)
 	names := []string{directory + "/" + stateCopyName, directory + "/" + stateName}
 	for _, name := range names {
 		if err := writeSyncedFile(files, name+temporarySuffix, data); err != nil {

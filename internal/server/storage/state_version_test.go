@@ -6,8 +6,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
-// Commit 85b67b10b040 refuses version 2. It would write a state of version 1 again without its evicted position.
-func TestStateHasVersion2OnceASegmentIsEvicted(t *testing.T) {
+// Earlier releases read versions 1 and 2. They would drop an evicted position, or ignore packed checkpoint states.
+func TestStateHasVersion3BeforeAndAfterASegmentIsEvicted(t *testing.T) {
 	f := newArchiveFixture(t, newHistory(t, 22).extend(500), 1, 500)
 	requireVersion := func(expected byte) {
 		t.Helper()
@@ -18,8 +18,8 @@ func TestStateHasVersion2OnceASegmentIsEvicted(t *testing.T) {
 			t.Fatalf("the state file has version %d, expected %d", version[0], expected)
 		}
 	}
-	requireVersion(1)
+	requireVersion(3)
 	f.checkSettled()
 	f.restartReplica(0)
-	requireVersion(2)
+	requireVersion(3)
 }

@@ -216,7 +216,7 @@ func TestUnknownVersionIsRefusedAndNotCorruption(t *testing.T) {
 	(&batchHeader{version: formatVersion + 1, fileNumber: 1, batchNumber: 1}).encode(block, 1)
 	d.putFile(name.String(), block)
 	_, _, err := openLog(d, newTestOptions(t), nil)
-	if _, isCorrupt := errors.AsType[*CorruptionError](err); err == nil || isCorrupt || !strings.Contains(err.Error(), "version 4") {
+	if _, isCorrupt := errors.AsType[*CorruptionError](err); err == nil || isCorrupt || !strings.Contains(err.Error(), fmt.Sprintf("version %d,", formatVersion+1)) {
 		t.Fatalf("Open = %v", err)
 	}
 }

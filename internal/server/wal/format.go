@@ -16,12 +16,12 @@ import (
 //
 // The log ID is random and is never shown to clients, so record data cannot imitate a header.
 //
-// Versions 1 to 3 have one layout. The records of version 2 can hold conditions, which a program of
-// version 1 would ignore: it would save the refused entries, and so compute another chain. So would a program
-// of version 2 for the conditions on several spellings that those of version 3 can hold.
+// All versions have one layout. The version rises whenever an earlier program would judge a logged entry
+// differently, and so replay the log into another chain: 2 for conditions, 3 for conditions on several
+// spellings, and 4 for feature levels 2 and 3.
 const (
 	minFormatVersion = 1
-	formatVersion    = 3
+	formatVersion    = 4
 	blockSize        = 4096
 	batchHeaderSize  = 80
 	recordHeaderSize = 12

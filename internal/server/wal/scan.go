@@ -29,6 +29,8 @@ type Report struct {
 	FirstSequence, LastSequence uint64
 	// Bytes leaves out preallocated space.
 	Bytes int64
+	// HasEarlierVersion is set if the last batch has an earlier format version, which an earlier release would open.
+	HasEarlierVersion bool
 	// HasTornTail is set if the header of an incomplete batch follows the last complete one.
 	HasTornTail bool
 	// Damage describes the last synced batch that is damaged or missing, or is nil. The replay
@@ -160,6 +162,7 @@ func (s *scanner) replayBatch(name fileName, header batchHeader, payload []byte)
 		payload = rest
 	}
 	s.previousToken, s.last = s.last.token, header
+	s.report.HasEarlierVersion = header.version < formatVersion
 	s.report.LastSequence = header.firstSequence + uint64(header.recordCount) - 1
 	return nil
 }

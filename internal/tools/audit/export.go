@@ -70,7 +70,9 @@ func (a *auditor) rebuildProgressFile(ctx context.Context, head proof.Head) erro
 		return err
 	}
 	var earlier manifest
-	if err := verifier.DecodeFile(data, &earlier); err != nil {
+	if err := verifier.DecodeFile(data, &earlier); entry.GetCode(err) == entry.CodeUnsupportedVersion {
+		return err
+	} else if err != nil {
 		return entry.Errorf(entry.CodeInvalidArgument, "%s is damaged (%v): remove it, or use another directory", path, err)
 	}
 	if err := a.checkExtendsManifest(ctx, earlier, head); err != nil {
