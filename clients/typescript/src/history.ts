@@ -173,7 +173,7 @@ function verifyEvents(shard: Shard, { keys }: ShardHistory, entries: readonly Pr
       ]
         .flatMap((target) => tombstones.get(formatTarget(target))?.find((later) => later > position) ?? [])
         .sort(comparePositions);
-      const expected = firstTombstone ?? (history?.key ? 0n : position);
+      const expected = history ? (firstTombstone ?? (history.key ? 0n : position)) : position;
       const actual = isStub(event) ? event.erasedBy : 0n;
       ensure(
         actual === expected,

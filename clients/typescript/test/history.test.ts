@@ -182,3 +182,16 @@ test("a search finds the events that were appended under any spelling", async ()
     assert.equal((await writer.appendEvents([{ type: "gate_in", key, payload: "" }])).outcome, "saved");
   for (const key of spellings) assert.equal((await admin.getHistory(SHARD, key)).length, spellings.length);
 });
+
+test("a history verifies if its tombstone also covers another key's event in the same entry", async () => {
+  const result = await writer.appendEvents(["item", "pallet"].map((key) => ({ type: "packed", key, payload: key })));
+  assert.ok(result.outcome === "saved");
+  const erasedBy = BigInt(await cluster.appendByCommand("erase", "--key", "item", "--key", "pallet"));
+  await cluster.runCommand("prove", SHARD, "--key", "item", "--output", "history.json");
+  const text = await readFile(join(cluster.directory, "history.json"), "utf8");
+  const { events } = verifyHistory(text, cluster.trust, { key: "item" });
+  assert.deepEqual(
+    events.map(({ record, event }) => [record.position, isStub(event) && event.erasedBy]),
+    [[result.position, erasedBy]],
+  );
+});
