@@ -19,8 +19,15 @@ func (c *Client) PlanSplit(ctx context.Context, port entry.ShardName, portID ent
 	if refusal != nil {
 		return entry.PlanSplit{}, fmt.Errorf("split %s from shard %s: %w", port, state.shard, refusal)
 	}
-	session := newSession(state.shardID, grant)
-	content = session.addHeader(content, session.firstSequence)
+	registry, err := c.GetRegistry(ctx, port.GetCountry())
+	if err != nil {
+		return entry.PlanSplit{}, err
+	}
+	// Another process with this key can take a sequence number before the nodes submit the split.
+	if content.Grant = grant.Position; registry.GetFeatureLevel() < content.GetFeatureLevel() {
+		session := newSession(state.shardID, grant)
+		content = session.addHeader(content, session.firstSequence)
+	}
 	content.Sign(state.shardID, c.signer)
 	return entry.PlanSplit{Port: port, Entry: content.Encode()}, nil
 }

@@ -10,7 +10,7 @@ const (
 	FeatureLevelInitial FeatureLevel = iota + 1
 	// FeatureLevelRecordedFacts adds ordered splits, country-wide revocations, recovery epochs and canonical keys.
 	FeatureLevelRecordedFacts
-	// FeatureLevelPrunedCreator adds the import of a shard whose creator's grant a checkpoint has pruned.
+	// FeatureLevelPrunedCreator adds the import of a shard whose creator's grant a checkpoint has pruned, and unsequenced splits.
 	FeatureLevelPrunedCreator
 
 	// LatestFeatureLevel is the highest level that this program supports.
@@ -36,7 +36,7 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 
 // GetFeatureLevel returns the lowest level at which nodes admit the entry.
 func (e *Entry) GetFeatureLevel() FeatureLevel {
-	if e.Kind == KindInherit && e.Inherit.Record != nil && e.Inherit.Record.HasPrunedCreator() {
+	if e.Kind == KindInherit && e.Inherit.Record != nil && e.Inherit.Record.HasPrunedCreator() || e.IsUnsequencedSplit() {
 		return FeatureLevelPrunedCreator
 	}
 	if e.Kind == KindConfigure {

@@ -16,3 +16,7 @@ func (c PlanSplit) appendEncoding(buffer []byte) []byte {
 }
 
 func (c PlanSplit) validate() error { return validateShardName(c.Port) }
+
+// IsUnsequencedSplit reports whether e is a split that uses no stream, so that no other entry of its grant can
+// invalidate it. A shard accepts only one split for each port, which makes a repeat harmless.
+func (e *Entry) IsUnsequencedSplit() bool { return e.Kind == KindSplit && e.Sequence == 0 }

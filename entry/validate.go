@@ -53,7 +53,7 @@ func (e *Entry) validateHeader() error {
 		if e.Grant != 0 || e.Stream != 0 || e.Sequence != 0 || e.Session != 0 || e.Continues {
 			return newMalformedError("%s entry has a nonzero grant, stream, sequence, session or continues flag", e.Kind)
 		}
-	} else if e.Sequence == 0 {
+	} else if e.Sequence == 0 && (e.Kind != KindSplit || e.Stream != 0 || e.Session != 0 || e.Continues) {
 		return newMalformedError("sequence is 0: sequence numbers start at 1")
 	}
 	return nil

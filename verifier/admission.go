@@ -32,7 +32,7 @@ func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Er
 	if err != nil {
 		return err
 	}
-	if e.Sequence <= grant.GetStream(e.Stream).LastSequence {
+	if !e.IsUnsequencedSplit() && e.Sequence <= grant.GetStream(e.Stream).LastSequence {
 		return grant.CheckSequence(e)
 	}
 	if err := v.authority.CheckAction(grant, e, v.GetPosition()+1, timestamp); err != nil && err.Code != entry.CodeInvalidTarget && err.Code != entry.CodeLimitExceeded {

@@ -25,6 +25,7 @@ type portVectorFile struct {
 	Proofs         []*verifier.ProofFile `json:"proofs"`
 	Histories      []portHistoryVector   `json:"histories"`
 	// PrunedCreatorLogs are the registry, the shard and a port of a country whose grant 1 was pruned before the split.
+	// The shard ends with unsequenced splits.
 	PrunedCreatorLogs []logVector `json:"pruned_creator_logs"`
 }
 
@@ -171,6 +172,21 @@ func buildPrunedCreatorLogs(t *testing.T) []logVector {
 	port.GetInheritedWriter(operator).Append(filler)
 	requireVerdictCode(t, port.GetInheritedWriter(country.Admin).AppendUnchecked(filler), entry.CodeUnknownGrant)
 	port.AppendCheckpoint()
+	split := entry.Entry{Kind: entry.KindSplit, Grant: operator.Grant, Split: &entry.Split{Port: "nl/ams", PortID: entry.Hash{1}}}
+	for _, step := range []struct {
+		stream   uint8
+		expected entry.Code
+	}{{1, entry.CodeMalformedEntry}, {0, ""}, {0, entry.CodeInvalidTarget}} {
+		unsequenced := split
+		unsequenced.Stream = step.stream
+		unsequenced.Sign(country.ID, operator.Signers[0])
+		if verdict := country.AppendData(unsequenced.Encode()); step.expected == "" && verdict.Err != nil {
+			t.Errorf("the unsequenced split has the verdict %v", verdict.Err)
+		} else if step.expected != "" {
+			requireVerdictCode(t, verdict, step.expected)
+		}
+	}
+	country.AppendCheckpoint()
 	return []logVector{buildLogVector(country.Country.Registry), buildLogVector(country), buildLogVector(port)}
 }
 

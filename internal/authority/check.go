@@ -60,6 +60,7 @@ func checkLive(grant *Grant, position uint64, timestamp int64) *entry.Error {
 func (g *Grant) CheckSequence(e *entry.Entry) *entry.Error {
 	stream := g.GetStream(e.Stream)
 	switch {
+	case e.IsUnsequencedSplit():
 	case e.Sequence <= stream.LastSequence:
 		return entry.Errorf(entry.CodeSequenceUsed, "sequence %d of grant %d, stream %d is used: the next is %d",
 			e.Sequence, e.Grant, e.Stream, stream.LastSequence+1)

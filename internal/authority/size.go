@@ -41,7 +41,7 @@ func (s *State) CheckGrowth(grant *Grant, e *entry.Entry) *entry.Error {
 		return s.checkAccount(s.getAccount(grant))
 	case e.Kind == entry.KindGrant && s.maxEncodedBytes >= maxBytesForGrants:
 		addition = "grant"
-	case s.maxEncodedBytes < maxBytesForGrowth:
+	case s.maxEncodedBytes < maxBytesForGrowth || e.IsUnsequencedSplit():
 		return nil
 	case len(grant.Streams) >= reservedStreamCount && grant.Position > entry.GenesisPosition && grant.GetStream(e.Stream).LastSequence == 0:
 		addition = "stream of this grant"

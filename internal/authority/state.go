@@ -125,6 +125,9 @@ func (s *State) addCreator(root entry.GrantState, genesis *entry.Genesis, positi
 
 // Apply records the effects of an entry at position that grant authorizes.
 func (s *State) Apply(grant *Grant, e *entry.Entry, position uint64) {
+	if e.IsUnsequencedSplit() {
+		return
+	}
 	stream := Stream{Number: e.Stream, Session: e.Session, LastSequence: e.Sequence}
 	if index, found := grant.findStream(e.Stream); found {
 		grant.Streams[index] = stream

@@ -21,3 +21,24 @@ func TestPlannedSplitOfARotatedKeyIsReplaced(t *testing.T) {
 		return err == nil && shard == port
 	})
 }
+
+func TestNodesSaveAPlannedSplitAfterItsKeyHasUsedEveryStream(t *testing.T) {
+	f := startFixture(t, singleNode)
+	ctx := harness.NewContext(t)
+	creation, plan := f.planPort(f.Nodes...)
+	state := testutil.Must(f.Client.GetVerifier(ctx, country))
+	grant, _ := state.GetGrant(entry.GenesisPosition)
+	var fillers [][]byte
+	for stream := range 256 {
+		filler := entry.Entry{Kind: entry.KindEvents, Grant: grant.Position, Stream: uint8(stream), Sequence: grant.GetStream(uint8(stream)).LastSequence + 1}
+		filler.Sign(state.GetShardID(), f.Client.GetSigner())
+		fillers = append(fillers, filler.Encode())
+	}
+	testutil.RequireNoError(t, f.Client.SubmitNew(ctx, country, fillers...)[len(fillers)-1].Err)
+	f.configureRegistry(creation, plan)
+	f.waitUntilOpen()
+	if result := f.Client.Submit(ctx, country, plan.Entry)[0]; result.Err != nil || result.Receipt.Position != f.getSplitPosition() {
+		t.Errorf("the repeated split has the result %+v, expected its receipt", result)
+	}
+	f.MustRun("", "audit", "nl/*")
+}

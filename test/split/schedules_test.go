@@ -86,7 +86,8 @@ func TestNodesOpenAPortWhoseCommandEndedAfterItsRegistryEntry(t *testing.T) {
 }
 
 func TestPendingPortsWritersUseTheCountryUntilARefusedSplitIsRepeated(t *testing.T) {
-	f := startFixture(t, singleNode)
+	// Only this level plans a split with a sequence number.
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
 	creation, plan := f.planPort(f.Nodes...)
 	conflicting := testutil.Must(entry.Decode(plan.Entry)).DeriveFallback()
 	conflicting.Sign(testutil.Must(f.Client.GetShardID(harness.NewContext(t), country)), f.Client.GetSigner())

@@ -281,7 +281,8 @@ export function decodeEntry(data: Buffer): Entry {
   if (!needsGrant(fields.kind)) {
     decoder.ensure(!Object.values(header).some(Boolean), `nonzero header field in a ${fields.kind}`);
   } else {
-    decoder.ensure(header.sequence !== 0n, "sequence 0");
+    const usesNoStream = fields.kind === "split" && header.stream === 0 && header.session === 0 && !header.continues;
+    decoder.ensure(header.sequence !== 0n || usesNoStream, "sequence 0");
   }
   const signatures = decodeSignatures(decoder, fields.kind, header.grant);
   decoder.ensureEnd();

@@ -197,9 +197,10 @@ export class Verifier {
       return "";
     }
     const signer = this.authenticateSigner(record);
-    if (!this.isSparse) checkSequence(signer, entry);
+    const usesStream = entry.sequence !== 0n;
+    if (!this.isSparse && usesStream) checkSequence(signer, entry);
     this.applyFields(record, signer, fields);
-    signer.streams.set(entry.stream, { session: entry.session, lastSequence: entry.sequence });
+    if (usesStream) signer.streams.set(entry.stream, { session: entry.session, lastSequence: entry.sequence });
     return signer.subject;
   }
 

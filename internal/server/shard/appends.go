@@ -145,8 +145,8 @@ func (t *commitTarget) ResolveDuplicate(result replica.Result, condition *replic
 	if hasStoreFailed {
 		return result, storage.ErrFailed
 	}
-	if result.Prepared != nil && result.Prepared.Entry.Kind == entry.KindRevokeKey {
-		return (*Runner)(t).resolveRepeatedRevocation(result)
+	if result.Prepared != nil && isUnsequenced(&result.Prepared.Entry) {
+		return (*Runner)(t).resolveUnsequencedDuplicate(result)
 	}
 	resolved, err := replica.ResolveDuplicate(storedHistory{t.store}, t.id, result, condition)
 	if errors.Is(err, storage.ErrNotStored) {

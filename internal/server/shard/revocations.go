@@ -113,27 +113,5 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 	return nil
 }
 
-// resolveRepeatedRevocation turns the refusal of a revoke_key entry into its receipt, if it has one in this shard.
-func (s *Runner) resolveRepeatedRevocation(result replica.Result) (replica.Result, error) {
-	s.verifierMutex.Lock()
-	saved := s.applier.GetVerifier().GetRevocations().GetRevocation(result.Prepared.Digest)
-	s.verifierMutex.Unlock()
-	if saved == nil || saved.Position == 0 {
-		return result, nil
-	}
-	return replica.ResolveDuplicate(revocationHistory{storedHistory{s.store}, saved.Position}, s.id, result, nil)
-}
-
-// revocationHistory is the replica.History of a saved revoke_key entry, which has no sequence number.
-type revocationHistory struct {
-	storedHistory
-	position uint64
-}
-
-// FindSequence implements replica.History.
-func (h revocationHistory) FindSequence(uint64, uint8, uint64) (uint64, error) {
-	return h.position, nil
-}
-
 // GetRegistryID implements commit.Target.
 func (t *commitTarget) GetRegistryID() entry.Hash { return t.env.Revocations.RegistryID }

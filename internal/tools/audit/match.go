@@ -82,7 +82,7 @@ func newMatcher(filter Filter, shardID entry.Hash) *matcher {
 
 // isMatch judges e against the state before it.
 func (m *matcher) isMatch(e *entry.Entry, state *verifier.Verifier) bool {
-	if m.filter.isEmpty() || e.Sequence == 0 {
+	if m.filter.isEmpty() || !e.Kind.NeedsGrant() {
 		return false
 	}
 	return (m.filter.Keys == nil || m.hasKey(e)) && (m.filter.Grant == nil || m.isUnderGrant(e.Grant, state))

@@ -76,8 +76,9 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 	if signer == nil || !t.hasRequiredKeys(e, signer) {
 		return fmt.Errorf("the signing keys do not hold grant %d", e.Grant)
 	}
-	lastSequence := signer.sequences[e.Stream]
-	if signer.sequences[e.Stream] = e.Sequence; e.Sequence != lastSequence+1 {
+	if lastSequence := signer.sequences[e.Stream]; e.Sequence == lastSequence+1 {
+		signer.sequences[e.Stream] = e.Sequence
+	} else if e.Kind != spec.KindSplit || e.Sequence != 0 {
 		return fmt.Errorf("stream %d of grant %d has sequence number %d after %d", e.Stream, e.Grant, e.Sequence, lastSequence)
 	}
 	for ancestor := signer; ancestor != nil; ancestor = ancestor.parent {
