@@ -19,7 +19,8 @@ func newCompactCommand(app *application) *cobra.Command {
 		Long: `Deletes the content that tombstones erase from the segments, write-ahead log, snapshots and caches of
 every replica, without waiting for the erasure deadline. It exits with 0 only when all replicas have
 finished. It waits for one that is down, and says so; --timeout bounds the wait. Like erase, for a
-port it also covers its country's shard if that is older.
+port it also covers its country's shard if that is older. With a wildcard, it also waits until each
+object store has the registry.
 
 Views delete their own copies. A backup is compacted by the next 'chainlog backup'.`,
 		Example: "  chainlog compact nl/rtm\n  chainlog compact 'nl/*' --timeout 10m",
@@ -30,13 +31,17 @@ Views delete their own copies. A backup is compacted by the next 'chainlog backu
 				return err
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-				return errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
+				err := errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
 					result, err := countryOperator.Compact(ctx, shard)
 					if err == nil {
 						app.printResult(result, "%s is compacted up to position %d on %s", shard, result.Position, strings.Join(result.Replicas, ", "))
 					}
 					return err
 				})...)
+				if err != nil || !strings.Contains(arguments[0], "*") {
+					return err
+				}
+				return countryOperator.StoreRegistry(ctx)
 			})
 		},
 	}

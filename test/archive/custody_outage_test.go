@@ -41,7 +41,10 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	harness.WaitUntil(t, "the first segment is evicted", func() bool {
 		return len(testutil.Must(filepath.Glob(cluster.Nodes[0].DataDirectory+"/storage/shards/nl/*/0000000000000001.records"))) == 0
 	})
+	// The restart empties the cache, which holds whatever the archive has read of the segment.
+	cluster.Nodes[0].Stop()
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
+	cluster.MustStart(cluster.Nodes[0])
 
 	recentHold, releasedHold := openHold(linkPrefix+"recent"), openHold(linkPrefix+"released")
 	appendEvent("customs_release", "urn:epc:id:sgtin:4012345.012345.released")

@@ -12,6 +12,8 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -177,9 +179,10 @@ func TestRecoveryFollowsTheEpochThatOnlyTheStoreRecords(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store})
 	cluster.MustRun("", "store", "take-over", "nl/*")
 	cluster.MustRun("", "backup", "nl/*", backup)
-	owners := filepath.Join(store, "nl", "owners", "registry")
-	record := strings.Replace(string(testutil.Must(os.ReadFile(filepath.Join(owners, fmt.Sprintf("%020d", 1))))), `"epoch":0`, fmt.Sprint(`"epoch":`, futureEpoch), 1)
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(owners, fmt.Sprintf("%020d", 2)), []byte(record), 0o600))
+	bucket := testutil.Must(objectstore.Open("file://" + filepath.Join(store, "nl")))
+	ownership := testutil.Must(storage.ReadStoreOwnership(t.Context(), bucket))
+	ownership.Epoch = futureEpoch
+	testutil.Must(ownership.TransferTo(t.Context(), bucket, ownership.Owner))
 	recoverFromBackup(t, cluster, backup)
 	if actual := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetEpochNumber(); actual <= futureEpoch {
 		t.Fatalf("the registry has epoch %d, expected one above %d", actual, futureEpoch)

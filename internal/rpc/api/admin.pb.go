@@ -103,10 +103,12 @@ type GetStatusResponse struct {
 	// Up to 1,000 clients with a grant that called within the last hour and support less than max_feature_level.
 	// Only a caller with `configure` in the registry gets them.
 	OutdatedClients []*OutdatedClient `protobuf:"bytes,43,rep,name=outdated_clients,json=outdatedClients,proto3" json:"outdated_clients,omitempty"`
-	// True if the node has no `object_store`. It then copies no shard that has objects.
+	// True if the node has no `object_store`. It then copies no shard whose replicas have one.
 	LacksObjectStore bool `protobuf:"varint,45,opt,name=lacks_object_store,json=lacksObjectStore,proto3" json:"lacks_object_store,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True if the node has a `second_object_store`. Earlier releases omit it.
+	HasSecondObjectStore *bool `protobuf:"varint,46,opt,name=has_second_object_store,json=hasSecondObjectStore,proto3,oneof" json:"has_second_object_store,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -240,6 +242,13 @@ func (x *GetStatusResponse) GetOutdatedClients() []*OutdatedClient {
 func (x *GetStatusResponse) GetLacksObjectStore() bool {
 	if x != nil {
 		return x.LacksObjectStore
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetHasSecondObjectStore() bool {
+	if x != nil && x.HasSecondObjectStore != nil {
+		return *x.HasSecondObjectStore
 	}
 	return false
 }
@@ -1171,6 +1180,103 @@ func (x *CompactResponse) GetCompactedPosition() uint64 {
 	return 0
 }
 
+type StoreRecordsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	MinPosition   uint64                 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRecordsRequest) Reset() {
+	*x = StoreRecordsRequest{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRecordsRequest) ProtoMessage() {}
+
+func (x *StoreRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRecordsRequest.ProtoReflect.Descriptor instead.
+func (*StoreRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StoreRecordsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *StoreRecordsRequest) GetMinPosition() uint64 {
+	if x != nil {
+		return x.MinPosition
+	}
+	return 0
+}
+
+type StoreRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `store_not_owned` or `archive_behind`. It is absent after a success, and on a node without a store.
+	Problem       *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRecordsResponse) Reset() {
+	*x = StoreRecordsResponse{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRecordsResponse) ProtoMessage() {}
+
+func (x *StoreRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRecordsResponse.ProtoReflect.Descriptor instead.
+func (*StoreRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StoreRecordsResponse) GetProblem() *Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1187,7 +1293,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1305,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1318,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -1254,7 +1360,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1372,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1385,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -1309,7 +1415,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1427,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1440,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryPlan) GetPosition() uint64 {
@@ -1369,7 +1475,7 @@ type PlanRecoveryRequest struct {
 
 func (x *PlanRecoveryRequest) Reset() {
 	*x = PlanRecoveryRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1487,7 @@ func (x *PlanRecoveryRequest) String() string {
 func (*PlanRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1500,7 @@ func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanRecoveryRequest) GetRecovery() *RecoverRequest {
@@ -1425,7 +1531,7 @@ type PlanRecoveryResponse struct {
 
 func (x *PlanRecoveryResponse) Reset() {
 	*x = PlanRecoveryResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1543,7 @@ func (x *PlanRecoveryResponse) String() string {
 func (*PlanRecoveryResponse) ProtoMessage() {}
 
 func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1556,7 @@ func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanRecoveryResponse) GetPlan() *RecoveryPlan {
@@ -1492,7 +1598,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1610,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1623,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1544,7 +1650,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1662,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1675,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1590,7 +1696,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1708,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1721,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1641,7 +1747,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1759,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1772,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1689,7 +1795,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1807,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1820,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1750,7 +1856,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1868,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1881,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1799,7 +1905,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\x81\x05\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xd9\x05\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
@@ -1817,7 +1923,9 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x11max_feature_level\x18) \x01(\rR\x0fmaxFeatureLevel\x12#\n" +
 	"\rfeature_level\x18* \x01(\rR\ffeatureLevel\x12F\n" +
 	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClients\x12,\n" +
-	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStoreJ\x04\b\n" +
+	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStore\x12:\n" +
+	"\x17has_second_object_store\x18. \x01(\bH\x00R\x14hasSecondObjectStore\x88\x01\x01B\x1a\n" +
+	"\x18_has_second_object_storeJ\x04\b\n" +
 	"\x10\v\"n\n" +
 	"\x0eOutdatedClient\x12\x1d\n" +
 	"\n" +
@@ -1889,7 +1997,12 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"@\n" +
 	"\x0fCompactResponse\x12-\n" +
-	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"\xa2\x01\n" +
+	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"N\n" +
+	"\x13StoreRecordsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"F\n" +
+	"\x14StoreRecordsResponse\x12.\n" +
+	"\aproblem\x18\x01 \x01(\v2\x14.chainlog.v1.ProblemR\aproblem\"\xa2\x01\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\fR\x05heads\x12\x1d\n" +
@@ -1929,12 +2042,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumedJ\x04\b\x04\x10\x05R\x0fprefix_position\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06grants\x18\x02 \x03(\fR\x06grants2\xa1\x06\n" +
+	"\x06grants\x18\x02 \x03(\fR\x06grants2\xf6\x06\n" +
 	"\fAdminService\x12O\n" +
 	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x10CompareChainHash\x12$.chainlog.v1.CompareChainHashRequest\x1a%.chainlog.v1.CompareChainHashResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x10CreateCheckpoint\x12$.chainlog.v1.CreateCheckpointRequest\x1a%.chainlog.v1.CreateCheckpointResponse\x12D\n" +
-	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12D\n" +
+	"\aCompact\x12\x1b.chainlog.v1.CompactRequest\x1a\x1c.chainlog.v1.CompactResponse\x12S\n" +
+	"\fStoreRecords\x12 .chainlog.v1.StoreRecordsRequest\x1a!.chainlog.v1.StoreRecordsResponse\x12D\n" +
 	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12S\n" +
 	"\fPlanRecovery\x12 .chainlog.v1.PlanRecoveryRequest\x1a!.chainlog.v1.PlanRecoveryResponse\x12Y\n" +
 	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12V\n" +
@@ -1953,7 +2067,7 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
@@ -1971,17 +2085,19 @@ var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*CreateCheckpointResponse)(nil),   // 13: chainlog.v1.CreateCheckpointResponse
 	(*CompactRequest)(nil),             // 14: chainlog.v1.CompactRequest
 	(*CompactResponse)(nil),            // 15: chainlog.v1.CompactResponse
-	(*RecoverRequest)(nil),             // 16: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 17: chainlog.v1.RecoverResponse
-	(*RecoveryPlan)(nil),               // 18: chainlog.v1.RecoveryPlan
-	(*PlanRecoveryRequest)(nil),        // 19: chainlog.v1.PlanRecoveryRequest
-	(*PlanRecoveryResponse)(nil),       // 20: chainlog.v1.PlanRecoveryResponse
-	(*TakeOverStoreRequest)(nil),       // 21: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 22: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 23: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 24: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 25: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 26: chainlog.v1.ListLiveGrantsResponse
+	(*StoreRecordsRequest)(nil),        // 16: chainlog.v1.StoreRecordsRequest
+	(*StoreRecordsResponse)(nil),       // 17: chainlog.v1.StoreRecordsResponse
+	(*RecoverRequest)(nil),             // 18: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 19: chainlog.v1.RecoverResponse
+	(*RecoveryPlan)(nil),               // 20: chainlog.v1.RecoveryPlan
+	(*PlanRecoveryRequest)(nil),        // 21: chainlog.v1.PlanRecoveryRequest
+	(*PlanRecoveryResponse)(nil),       // 22: chainlog.v1.PlanRecoveryResponse
+	(*TakeOverStoreRequest)(nil),       // 23: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 24: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 25: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 26: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 27: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 28: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
@@ -1993,32 +2109,35 @@ var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	4,  // 6: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
 	5,  // 7: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
 	7,  // 8: chainlog.v1.AppendStages.stages:type_name -> chainlog.v1.AppendStage
-	18, // 9: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	16, // 10: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
-	18, // 11: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	0,  // 12: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	10, // 13: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
-	12, // 14: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	14, // 15: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	16, // 16: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	19, // 17: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
-	25, // 18: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	21, // 19: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	23, // 20: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 21: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	11, // 22: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	13, // 23: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	15, // 24: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	17, // 25: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	20, // 26: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
-	26, // 27: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	22, // 28: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	24, // 29: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 9: chainlog.v1.StoreRecordsResponse.problem:type_name -> chainlog.v1.Problem
+	20, // 10: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	18, // 11: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
+	20, // 12: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	0,  // 13: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
+	10, // 14: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	12, // 15: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	14, // 16: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	16, // 17: chainlog.v1.AdminService.StoreRecords:input_type -> chainlog.v1.StoreRecordsRequest
+	18, // 18: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	21, // 19: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
+	27, // 20: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	23, // 21: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	25, // 22: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 23: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	11, // 24: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	13, // 25: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	15, // 26: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	17, // 27: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
+	19, // 28: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	22, // 29: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	28, // 30: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	24, // 31: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	26, // 32: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	23, // [23:33] is the sub-list for method output_type
+	13, // [13:23] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_admin_proto_init() }
@@ -2026,15 +2145,16 @@ func file_chainlog_v1_admin_proto_init() {
 	if File_chainlog_v1_admin_proto != nil {
 		return
 	}
+	file_chainlog_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_chainlog_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -90,6 +90,12 @@ func NewArchive(config ArchiveConfig) *Archive {
 // RequestStep ends the wait of Run.
 func (a *Archive) RequestStep() { a.requests.Notify() }
 
+// RequestListing makes Run compare the whole store with the replica's references.
+func (a *Archive) RequestListing() {
+	a.archiver.RequestListing()
+	a.RequestStep()
+}
+
 // GetStatus returns the Archiver's status.
 func (a *Archive) GetStatus() storage.ArchiveStatus { return a.archiver.GetStatus() }
 
@@ -229,6 +235,8 @@ func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 			return nil
 		}
 		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v; %s", err, a.getHandoverRemedy())
+	case errors.Is(err, objectstore.ErrOwnerDamaged):
+		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v", err)
 	case err != nil:
 		return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %v", err)
 	}
@@ -291,6 +299,12 @@ func (a *Archive) ListProblems() (problems []*api.Problem) {
 	}
 	if problem := cmp.Or(a.findObstacle(), a.offloadProblem.Load()); problem != nil {
 		problems = append(problems, problem)
+	}
+	if count := a.GetStatus().MissingCount; count > 0 {
+		problems = append(problems, &api.Problem{
+			Code: "archive_behind", Message: fmt.Sprintf("an object store lacks %d objects of sealed segments, so it does not restore the shard by itself", count),
+			Remedy: "the replicas upload them again by themselves; keep the other copies until then",
+		})
 	}
 	// To any but the owner, an unknown object may be live data.
 	if names := a.GetStatus().UnknownNames; len(names) > 0 && ownershipErr == nil {

@@ -77,7 +77,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 	response := &api.GetStatusResponse{
 		NodeName: n.config.Name, RegistryPosition: version.Size, RegistryEpoch: version.GetEpochNumber(), IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
-		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(), LacksObjectStore: n.config.ObjectStore == "",
+		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(), LacksObjectStore: n.config.ObjectStore == "", HasSecondObjectStore: new(n.config.SecondObjectStore != ""),
 	}
 	n.addVersions(response, transport.GetPeer(ctx))
 	if request.Msg.ListStoredShards {

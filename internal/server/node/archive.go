@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
@@ -147,8 +149,10 @@ func (s *peerService) ListReferences(ctx context.Context, request *connect.Reque
 
 func collectArchive(out sampler, hosted *hostedShard) {
 	if name := string(hosted.GetName()); hosted.tail != nil {
-		status := hosted.tail.GetStatus()
-		out.emitGauge("shard_archived_position", "Position up to which the object store alone restores the shard.", float64(status.Position), "shard", name)
+		status := slices.MinFunc(hosted.tail.ListStatuses(), func(a, b archive.Status) int {
+			return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(b.Age, a.Age))
+		})
+		out.emitGauge("shard_archived_position", "Position up to which each object store alone restores the shard.", float64(status.Position), "shard", name)
 		out.emitGauge("shard_archive_age_seconds", "Age of the oldest signed record that this replica has not seen in the object store.", status.Age.Seconds(), "shard", name)
 	}
 	if name := string(hosted.GetName()); hosted.archive != nil {

@@ -131,7 +131,9 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 	}
 	position, err := hosted.Compact(ctx, minPosition)
 	if err == nil && hosted.archive != nil {
-		err = hosted.archive.WaitUntilErased(ctx, position)
+		if err = hosted.archive.WaitUntilErased(ctx, position); err == nil {
+			err = (*Node)(s).checkErasureReachesAllStores(ctx)
+		}
 	} else if err == nil && hosted.GetStore().HasObjects() {
 		err = entry.Errorf(entry.CodeUnavailable, "node %s has segments in an object store, but no object_store", s.config.Name)
 	}

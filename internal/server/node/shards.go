@@ -33,7 +33,7 @@ type hostedShard struct {
 	snapshotCopyAt     time.Time
 	hasCopiedSnapshots atomic.Bool
 	// tail and archive are nil without an object store. So is the archive of a registry.
-	tail            *archive.Uploader
+	tail            *archive.UploaderGroup
 	archive         *history.Archive
 	cancelArchive   context.CancelFunc
 	archiveTask     sync.WaitGroup

@@ -62,19 +62,29 @@ func (n *Node) checkStoreOwnership(ctx context.Context, hosted *hostedShard, max
 	if last := hosted.ownership.Load(); err != nil || last != nil && last.claimant == claimant && time.Since(last.checkedAt) < maxAge {
 		return err
 	}
+	return n.checkOwnershipOf(ctx, hosted, n.objects)
+}
+
+// checkOwnershipOf is checkStoreOwnership for n.objects or one of its stores, without the reuse of a success.
+func (n *Node) checkOwnershipOf(ctx context.Context, hosted *hostedShard, bucket objectstore.Bucket) error {
+	claimant, err := n.getClaimant(hosted)
+	if err != nil {
+		return err
+	}
 	if objectstore.IsReadOnly(n.config.ObjectStore) {
 		return objectstore.ErrReadOnly
 	}
 	check := &ownershipCheck{claimant, time.Now()}
-	if err = claimant.CheckOwnership(ctx, n.objects); err != nil {
-		check = nil
-	} else {
+	switch err = claimant.CheckOwnership(ctx, bucket); {
+	case err != nil:
+		hosted.ownership.Store(nil)
+	case objectstore.IsMirror(bucket) == objectstore.IsMirror(n.objects):
 		hosted.SetOwnerEpoch(claimant.ShardEpoch)
+		hosted.ownership.Store(check)
 	}
 	if errors.Is(err, objectstore.ErrNotOwner) && claimant.Shard != "" {
 		n.readOwnerEpoch(ctx, claimant.Shard, hosted.SetOwnerEpoch)
 	}
-	hosted.ownership.Store(check)
 	return err
 }
 
@@ -107,6 +117,7 @@ func (s *adminService) TakeOverStore(ctx context.Context, request *connect.Reque
 	case err != nil:
 		return nil, entry.Errorf(entry.CodeUnavailable, "object store of node %s: %v", s.config.Name, err)
 	}
+	hosted.requestStoreVerification()
 	return newResponse(&api.TakeOverStoreResponse{Epoch: claimant.ShardEpoch}, nil)
 }
 

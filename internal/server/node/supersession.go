@@ -39,6 +39,10 @@ func (n *Node) startOwnerPolling(ctx context.Context) error {
 	readRegistryOwner := func(ctx context.Context) {
 		n.readOwnerEpoch(ctx, n.registry.GetVersion().GetName(), n.env.RegistryOwnerEpoch.Store)
 	}
+	n.startTask(func(ctx context.Context) error {
+		n.runStoreWatch(ctx)
+		return nil
+	})
 	ctx, cancel := context.WithTimeout(ctx, initialOwnerTimeout)
 	defer cancel()
 	n.startTask(func(ctx context.Context) error {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
@@ -18,25 +20,34 @@ import (
 // maxArchiveAge is the archive.Status.Age above which a replica reports a problem.
 const maxArchiveAge = 10 * time.Second
 
-func (n *Node) newTailUploader(hosted *hostedShard) *archive.Uploader {
-	return archive.NewUploader(archive.Config{
+func (n *Node) newTailUploader(hosted *hostedShard) *archive.UploaderGroup {
+	return archive.NewUploaderGroup(archive.Config{
 		Location: archive.Location{Bucket: n.objects, Shard: hosted.GetName(), ShardID: hosted.GetStore().GetShardID()},
 		Store:    hosted.GetStore(), GetHead: hosted.GetHead, ConfirmPosition: hosted.ConfirmPosition,
-		CheckOwnership:  func(ctx context.Context) error { return n.checkStoreOwnership(ctx, hosted, 0) },
 		VerifyHead:      func(head proof.Head) error { return n.registry.GetVersion().VerifyHead(hosted.GetName(), head) },
 		IsLeader:        hosted.LeadsShard,
 		ErasureInterval: n.env.ErasureDeadline / compaction.CyclesPerDeadline, Logger: n.logger.With("shard", hosted.GetName()),
+	}, func(ctx context.Context, store objectstore.Bucket) error {
+		return n.checkOwnershipOf(ctx, hosted, store)
 	})
 }
 
 // listTailProblems leaves a store with another owner to history.Archive.
 func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
-	status := h.tail.GetStatus()
-	if errors.Is(status.Err, objectstore.ErrNotOwner) {
-		return nil
+	for index, status := range h.tail.ListStatuses() {
+		if !errors.Is(status.Err, objectstore.ErrNotOwner) {
+			problems = append(problems, listStoreProblems([...]string{"the object store", "the second object store"}[index], status)...)
+		}
 	}
-	if status.Age > maxArchiveAge {
-		message := fmt.Sprintf("the object store has lacked the records after position %d for %s, so the loss of all disks would lose them", status.Position, status.Age.Round(time.Second))
+	return problems
+}
+
+func listStoreProblems(storeName string, status archive.Status) (problems []*api.Problem) {
+	if max(status.Age, status.UnverifiedAge) > maxArchiveAge {
+		message := fmt.Sprintf("%s has lacked the records after position %d for %s, so the loss of all disks would lose them", storeName, status.Position, status.Age.Round(time.Second))
+		if status.Age <= maxArchiveAge {
+			message = fmt.Sprintf("%s or the shard's history changed %s ago, and the replica has not yet verified its records", storeName, status.UnverifiedAge.Round(time.Second))
+		}
 		if status.Err != nil {
 			message += ": " + status.Err.Error()
 		}
@@ -44,7 +55,7 @@ func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
 	}
 	if status.IsErasureLate {
 		problems = append(problems, &api.Problem{
-			Code: "archive_failed", Message: fmt.Sprintf("the newest records in the object store may hold erased content: %v", status.Err), Remedy: "repair the object store; the replica retries by itself",
+			Code: "archive_failed", Message: fmt.Sprintf("the newest records in %s may hold erased content: %v", storeName, status.Err), Remedy: "repair the object store; the replica retries by itself",
 		})
 	}
 	if len(status.UnknownNames) > 0 {
@@ -58,8 +69,29 @@ func (h *hostedShard) eraseTail(ctx context.Context, position uint64) error {
 	if err := h.tail.EraseThrough(ctx, position); err != nil {
 		return entry.Errorf(entry.CodeUnavailable, "the object store may still hold erased content: %v", err)
 	}
-	if names := h.tail.GetStatus().UnknownNames; len(names) > 0 {
+	if names := h.tail.ListUnknownNames(); len(names) > 0 {
 		return entry.Errorf(entry.CodeAlreadyExists, "%d objects, such as %s, are not of this shard's history, and may hold erased content; move or delete them", len(names), names[0])
 	}
 	return nil
+}
+
+// StoreRecords implements apiconnect.AdminServiceHandler.
+func (s *adminService) StoreRecords(ctx context.Context, request *connect.Request[api.StoreRecordsRequest]) (*connect.Response[api.StoreRecordsResponse], error) {
+	var response api.StoreRecordsResponse
+	if s.objects == nil {
+		return newResponse(&response, nil)
+	}
+	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard, entry.PermissionConfigure, entry.PermissionErase)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxArchiveAge)
+	defer cancel()
+	switch err := hosted.tail.StoreThrough(ctx, request.Msg.MinPosition); {
+	case errors.Is(err, objectstore.ErrNotOwner):
+		response.Problem = &api.Problem{Code: "store_not_owned", Message: err.Error()}
+	case err != nil:
+		response.Problem = &api.Problem{Code: "archive_behind", Message: err.Error()}
+	}
+	return newResponse(&response, nil)
 }

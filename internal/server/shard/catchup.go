@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -56,8 +57,8 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(s.listCatchUpSources(snapshot)),
 		MaxReplayedRecords: s.env.MaxReplayedRecords, StoreBatch: s.storeFetched, Logger: s.logger,
 	}
-	if s.store.GetPosition() == 0 && !s.store.HasObjectStore() && !s.name.IsRegistry() {
-		if err := history.CheckPeersHaveNoObjects(s.ctx, catchUp.Peers); err != nil {
+	if storeCount := s.store.GetObjectStoreCount(); s.store.GetPosition() == 0 && storeCount < storage.MaxObjectStoreCount {
+		if err := history.CheckPeersHaveNoOtherStores(s.ctx, catchUp.Peers, storeCount); err != nil {
 			return err
 		}
 	}

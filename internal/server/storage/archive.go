@@ -56,6 +56,8 @@ type ArchiveStatus struct {
 	PendingCount int
 	// HasListed is false until the store was listed after the start and the last RequestListing. Meanwhile PendingCount is too low.
 	HasListed bool
+	// MissingCount counts the objects that the replica had found or derived, and that a store has lacked since the last listing.
+	MissingCount int
 	// LostRanges are evicted, and have no valid object.
 	LostRanges []Range
 	// UncoveredStub is an event in those ranges that its object holds as a stub, though no tombstone covers it, or nil.
@@ -84,9 +86,12 @@ type Archiver struct {
 	listedAt       time.Time
 	sealedPosition uint64 // the end of the segments that were made pending, if necessary
 	losses         map[uint64]segmentLoss
-	unknownNames   []string
-	formerNames    []string
-	firstUnknown   *sealed.Name
+	// missingSegments has the first positions of the segments in MissingCount, and singleCopyDerived its other objects.
+	missingSegments   map[uint64]bool
+	singleCopyDerived []objectstore.Object
+	unknownNames      []string
+	formerNames       []string
+	firstUnknown      *sealed.Name
 	// listedRequestCount is listingRequestCount at the start of the last listing.
 	listedRequestCount  uint64
 	listingRequestCount atomic.Uint64
@@ -132,6 +137,7 @@ func (a *Archiver) GetStatus() (status ArchiveStatus) {
 	status = ArchiveStatus{
 		PendingCount: len(log.objects.pending) + int((a.shard.GetSyncedPosition()-a.sealedPosition)>>log.segmentHeight),
 		HasListed:    a.hasListed(), UnknownNames: a.unknownNames, FirstUnknown: a.firstUnknown, FormerNames: a.formerNames,
+		MissingCount: len(a.missingSegments) + len(a.singleCopyDerived),
 	}
 	for _, first := range slices.Sorted(maps.Keys(a.losses)) {
 		loss := a.losses[first]
@@ -140,7 +146,8 @@ func (a *Archiver) GetStatus() (status ArchiveStatus) {
 	return status
 }
 
-// HasErasedThrough reports whether no object of this history holds a body that a compacted tombstone up to position covers.
+// HasErasedThrough reports whether no object of this history holds a body that a compacted tombstone up to position covers,
+// and each store has all of them.
 func (a *Archiver) HasErasedThrough(position uint64) bool {
 	log, _ := a.shard.getLogs()
 	if !a.GetStatus().HasListed || log.base > 0 {
@@ -149,7 +156,7 @@ func (a *Archiver) HasErasedThrough(position uint64) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// A listing that answers a request may have read the sealed position before that request.
-	if a.sealedPosition>>log.segmentHeight < position>>log.segmentHeight {
+	if a.sealedPosition>>log.segmentHeight < position>>log.segmentHeight || len(a.singleCopyDerived) > 0 {
 		return false
 	}
 	log.objects.mutex.Lock()
@@ -195,7 +202,8 @@ func (a *Archiver) RunStep(ctx context.Context) (hasProgressed bool, err error) 
 			return false, err
 		}
 	}
-	return slices.Contains(isSettled[:min(len(pending)+1, len(isSettled))], true), cmp.Or(err, compactionErr)
+	hasCopied, copyErr := a.copyDerivedObjects(ctx)
+	return hasCopied || slices.Contains(isSettled[:min(len(pending)+1, len(isSettled))], true), cmp.Or(err, compactionErr, copyErr)
 }
 
 // settleSegments returns the results of settleSegment for the segments that start at firstPositions.
@@ -334,7 +342,7 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 		if object.First > 0 && object.First <= l.base {
 			continue
 		}
-		if !l.isOfAnotherHistory(object.Name, hasCaughtUp) {
+		if !a.isOfAnotherHistory(object.Name, hasCaughtUp) {
 			objectsBySegment[object.First] = append(objectsBySegment[object.First], object)
 			continue
 		}
@@ -346,6 +354,10 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	if len(unknownNames) > len(listing.otherNames) && !hasCaughtUp() {
 		return fmt.Errorf("%w: it has objects of another history, but no majority has confirmed that this replica's is the shard's", ErrObjectStore)
 	}
+	missingSegments, isSingleCopy := map[uint64]bool{}, map[sealed.Name]bool{}
+	for _, name := range listing.singleCopyNames {
+		isSingleCopy[name] = true
+	}
 	for first := l.base + 1; first <= end; first += 1 << l.segmentHeight {
 		stored, err := l.getReference(l.getSegment(first))
 		if err != nil {
@@ -353,6 +365,9 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 		}
 		if known := objectsBySegment[first]; !l.objects.isAcceptable(stored) || len(known) != 1 || !stored.isListedAs(known[0]) {
 			l.objects.addPending(first)
+		}
+		if stored != nil && !slices.ContainsFunc(objectsBySegment[first], func(object Object) bool { return !isSingleCopy[object.Name] }) {
+			missingSegments[first] = true
 		}
 	}
 	for _, name := range slices.Concat(listing.markedNames, listing.singleCopyNames) {
@@ -363,8 +378,13 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	if err := a.abortLostUploads(ctx, uploadNames, end, hasCaughtUp); err != nil {
 		return err
 	}
+	singleCopyDerived, err := a.shard.getDerivedStore().ListSingleCopies(ctx)
+	if err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.missingSegments, a.singleCopyDerived = missingSegments, singleCopyDerived
 	if isBehind {
 		// What follows this replica's records may be of a lost history, so the listing answers no RequestListing.
 		requestCount = a.listedRequestCount
@@ -373,17 +393,15 @@ func (a *Archiver) compareListing(ctx context.Context, end uint64) error {
 	return nil
 }
 
-// isOfAnotherHistory reports whether a listed object ends beyond the committed records, or with another chain hash.
-func (l *recordLog) isOfAnotherHistory(listed sealed.Name, hasCaughtUp func() bool) bool {
-	source := l.getSegment(listed.First)
+// isOfAnotherHistory reports whether a listed object is no segment's, or has OriginForeign.
+func (a *Archiver) isOfAnotherHistory(listed sealed.Name, hasCaughtUp func() bool) bool {
+	source := a.log.getSegment(listed.First)
 	if listed.First == 0 || listed.First != source.first {
 		return true
 	}
-	if source.last > l.getPosition() {
-		return l.endsAfterCommittedRecords(source, hasCaughtUp)
-	}
-	expected, err := l.getChainHash(source.last)
-	return err == nil && expected != listed.LastChainHash
+	// The segment of an unreadable one stays pending unless its reference names it.
+	origin, _ := a.shard.ClassifyObject(ObjectClaim{Position: source.last, ChainHash: listed.LastChainHash}, hasCaughtUp)
+	return origin == OriginForeign
 }
 
 // endsAfterCommittedRecords reads the position again after hasCaughtUp, which may advance it.
@@ -406,6 +424,7 @@ func (a *Archiver) recordLoss(ctx context.Context, source segment, cause error) 
 	a.mutex.Lock()
 	_, isKnown := a.losses[source.first]
 	a.losses[source.first] = loss
+	delete(a.missingSegments, source.first)
 	a.mutex.Unlock()
 	if !isKnown {
 		a.config.ReportLoss(ctx, source.first)
@@ -429,7 +448,7 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 	case errors.Is(err, errObjectIsLost):
 		a.recordLoss(ctx, source, err)
 		return false, nil
-	case errors.Is(err, errReplicaIsBehind):
+	case errors.Is(err, ErrReplicaIsBehind):
 		return false, nil
 	case latest == nil:
 		return false, err
@@ -443,6 +462,9 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 	if hasCopies, err := a.confirmCopies(ctx, *latest, listing); !hasCopies {
 		return false, err
 	}
+	a.mutex.Lock()
+	delete(a.missingSegments, source.first)
+	a.mutex.Unlock()
 	if isRetained, err := l.retainOnly(ctx, *latest, listing, isEvicting); !isRetained {
 		return false, err
 	}

@@ -10,6 +10,14 @@ import (
 // HasObjectStore reports whether the shard's Store has Options.Objects.
 func (s *ShardStore) HasObjectStore() bool { return s.store.options.Objects != nil }
 
+// MaxObjectStoreCount bounds GetObjectStoreCount.
+const MaxObjectStoreCount = len(objectstore.SettingNames)
+
+// GetObjectStoreCount returns the number of stores in Options.Objects.
+func (s *ShardStore) GetObjectStoreCount() int {
+	return len(objectstore.ListStores(s.store.options.Objects))
+}
+
 // GetObjectStore returns Options.Objects.
 func (s *ShardStore) GetObjectStore() objectstore.Bucket { return s.store.options.Objects }
 
@@ -27,12 +35,6 @@ func (s *ShardStore) HasObjects() bool {
 	}
 	first, _ := log.getReference(log.getSegment(log.base + 1))
 	return first != nil
-}
-
-// PeerHasObjects is ShardStore.HasObjects for another replica.
-func PeerHasObjects(ctx context.Context, peer ArchivedCopy) (bool, error) {
-	references, evictedPosition, err := peer.ListReferences(ctx, 1)
-	return err == nil && (len(references) > 0 || evictedPosition > 0), err
 }
 
 func (s *ShardStore) checkStoreCountry(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
@@ -31,4 +32,21 @@ func (a *Archiver) confirmCopies(ctx context.Context, latest Object, listing obj
 		return false, err
 	}
 	return false, l.invalidateObject(l.getSegment(latest.First))
+}
+
+func (s *ShardStore) getDerivedStore() derived.Store {
+	return s.store.getDerivedStore(s.directory, s.id)
+}
+
+// copyDerivedObjects gives both stores some of the derived objects that the last listing found in only one.
+func (a *Archiver) copyDerivedObjects(ctx context.Context) (hasProgressed bool, _ error) {
+	for range min(len(a.singleCopyDerived), stepSegmentCount) {
+		if err := a.shard.getDerivedStore().RepairCopies(ctx, a.singleCopyDerived[0]); err != nil {
+			return hasProgressed, err
+		}
+		a.mutex.Lock()
+		a.singleCopyDerived, hasProgressed = a.singleCopyDerived[1:], true
+		a.mutex.Unlock()
+	}
+	return hasProgressed, nil
 }

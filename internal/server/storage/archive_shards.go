@@ -10,6 +10,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
+// ShardsDirectory holds the objects of the sealed segments.
+const ShardsDirectory = shardsDirectory
+
 // TailsDirectory holds the objects in which package archive keeps the records after the sealed segments.
 const TailsDirectory = "tails"
 

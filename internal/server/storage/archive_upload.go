@@ -55,7 +55,7 @@ func (l *recordLog) newChainHashCheck(source segment) (func(entry.Hash) bool, er
 }
 
 // provideObject makes the reference of source name an acceptable object that no other of objects follows.
-// It uploads one if necessary, and returns nil or errReplicaIsBehind if it must wait.
+// It uploads one if necessary, and returns nil or ErrReplicaIsBehind if it must wait.
 func (a *Archiver) provideObject(ctx context.Context, source segment, objects []Object) (*Object, error) {
 	l := a.log
 	valid, damage, err := a.selectValidObject(ctx, source, objects)
@@ -120,7 +120,7 @@ func (a *Archiver) uploadSuccessor(ctx context.Context, latest *Reference, scan 
 	}
 	// A replica without a majority would otherwise create and abort an upload at each step.
 	if !a.config.HasCaughtUp(ctx) {
-		return Object{}, errReplicaIsBehind
+		return Object{}, ErrReplicaIsBehind
 	}
 	selectPosition := func() (uint64, error) { return a.syncCommittedTombstones(ctx) }
 	return a.log.uploadObject(ctx, latest.deriveSuccessor(a.shard.store.options.DrawNonce()), selectPosition, func(position uint64, visit recordVisitor) error {
@@ -135,11 +135,11 @@ func (a *Archiver) uploadSuccessor(ctx context.Context, latest *Reference, scan 
 // syncCommittedTombstones returns a synced position that covers every tombstone that was committed before the call.
 func (a *Archiver) syncCommittedTombstones(ctx context.Context) (uint64, error) {
 	if !a.config.HasCaughtUp(ctx) {
-		return 0, errReplicaIsBehind
+		return 0, ErrReplicaIsBehind
 	}
 	if lastTombstone := a.log.erasures.getLastPosition(); lastTombstone > a.shard.GetSyncedPosition() {
 		if err := a.config.SyncTombstones(); err != nil || lastTombstone > a.shard.GetSyncedPosition() {
-			return 0, cmp.Or(err, errReplicaIsBehind)
+			return 0, cmp.Or(err, ErrReplicaIsBehind)
 		}
 	}
 	position := a.shard.GetSyncedPosition()
@@ -238,8 +238,8 @@ func (a *Archiver) selectValidObject(ctx context.Context, source segment, object
 	return nil, damage, nil
 }
 
-// errReplicaIsBehind means that this replica has yet to sync a position that an object cites, or that an upload needs.
-var errReplicaIsBehind = errors.New("this replica has not caught up")
+// ErrReplicaIsBehind means that this replica has yet to sync a position that an object cites, or that an upload needs.
+var ErrReplicaIsBehind = errors.New("this replica has not caught up")
 
 // verifyObject is recordLog.verifyObject that tells a stub whose tombstone is still to come from one that has none.
 func (a *Archiver) verifyObject(ctx context.Context, object Object) (*Reference, error) {
@@ -248,7 +248,7 @@ func (a *Archiver) verifyObject(ctx context.Context, object Object) (*Reference,
 	// An uploader has caught up, so a position beyond its log is one that a recovery has lost.
 	if stub, isStub := errors.AsType[*uncoveredStubError](err); isStub && stub.erasedBy > syncedPosition &&
 		(!a.config.IsUploader(ctx) || stub.erasedBy <= a.log.getPosition()) {
-		return nil, errReplicaIsBehind
+		return nil, ErrReplicaIsBehind
 	}
 	return verified, err
 }

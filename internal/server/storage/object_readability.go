@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 )
 
@@ -20,6 +21,16 @@ func (l *recordLog) recordFailedRead(read objectRead, err error) {
 	}
 }
 
+// repeatRead fails if a store refuses read. A missing or short object is left to the Archiver.
+func (l *recordLog) repeatRead(ctx context.Context, read objectRead) error {
+	return objectstore.CheckEachCopy(ctx, l.store.options.Objects, func(ctx context.Context) error {
+		if _, err := l.fetchRange(ctx, read.name, read.offset, read.length); err != nil && !isObjectDamage(newObjectError(read.name, err)) {
+			return newObjectError(read.name, err)
+		}
+		return nil
+	})
+}
+
 // ProbeObjects reads one byte of the objects of the first segment and of a random sealed one, because a listing
 // also shows the objects that the store refuses to return. RetryFailedReads reports a failure.
 func (s *ShardStore) ProbeObjects(ctx context.Context) {
@@ -30,21 +41,23 @@ func (s *ShardStore) ProbeObjects(ctx context.Context) {
 	}
 	for _, position := range []uint64{1, 1 + rand.N(segmentCount)<<log.segmentHeight} {
 		if stored, _ := log.getReference(log.getSegment(position)); stored != nil {
-			_, _ = log.fetchRange(ctx, stored.Name, 0, 1)
+			_ = log.repeatRead(ctx, objectRead{stored.Name, 0, 1})
 		}
 	}
 }
 
 // RetryFailedReads repeats the last failed read of each segment's object, until one fails again. It returns that
-// error, and keeps that read and the remaining ones for the next call.
+// error, and keeps that read and the remaining ones for the next call. It also invalidates that object's reference,
+// which outlasts a restart, so that the Archiver reports the object until it has read it.
 func (s *ShardStore) RetryFailedReads(ctx context.Context) error {
 	log, _ := s.getLogs()
 	for first, value := range log.failedReads.Range {
 		read := value.(*objectRead)
-		if _, err := log.fetchRange(ctx, read.name, read.offset, read.length); err != nil {
-			if err = newObjectError(read.name, err); !isObjectDamage(err) {
-				return err
+		if err := log.repeatRead(ctx, *read); err != nil {
+			if ctx.Err() == nil {
+				_ = log.invalidateObject(log.getSegment(read.name.First)) // The next call repeats it.
 			}
+			return err
 		}
 		log.failedReads.CompareAndDelete(first, read)
 	}

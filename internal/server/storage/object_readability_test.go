@@ -28,3 +28,27 @@ func TestFailedObjectReadIsReportedWhileItsRetryFails(t *testing.T) {
 		testutil.RequireNoError(t, replica.RetryFailedReads(ctx))
 	}
 }
+
+func TestUnreadableObjectIsStillReportedAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newArchiveFixture(t, newHistory(t, 29).extend(100), 1, 100)
+	testutil.RequireNoError(t, f.runArchivers())
+	f.bucket.intercept = func(operation string) error {
+		if operation == "read" {
+			return errOutage
+		}
+		return nil
+	}
+	f.replicas[0].ProbeObjects(t.Context())
+	testutil.RequireNoError(t, f.runArchivers()) // One failure may be transient.
+	if err := f.replicas[0].RetryFailedReads(t.Context()); !errors.Is(err, errOutage) {
+		t.Fatalf("RetryFailedReads returned %v, expected %v", err, errOutage)
+	}
+	f.restartReplica(0)
+	_ = f.runArchivers()
+	if err := f.replicas[0].RetryFailedReads(t.Context()); !errors.Is(err, errOutage) {
+		t.Fatalf("after a restart, RetryFailedReads returned %v, expected %v", err, errOutage)
+	}
+	f.bucket.intercept = nil
+	f.checkSettled()
+}

@@ -294,6 +294,9 @@ func (s *ShardStore) Scrub(ctx context.Context, positions Range) (Damage, error)
 	if err := log.index.ScrubStoredRuns(ctx, log.throttle); err != nil && !errors.Is(err, index.ErrIncomplete) && !errors.Is(err, ErrObjectStore) {
 		return damage, err
 	}
+	if err := s.getDerivedStore().ScrubCopies(ctx, log.throttle); err != nil && !errors.Is(err, ErrObjectStore) {
+		return damage, err
+	}
 	if damage.IsEmpty() {
 		if _, err := useLog(s, func(log *recordLog) (struct{}, error) { return struct{}{}, log.catchUpIndex() }); err != nil {
 			return damage, err

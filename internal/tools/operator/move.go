@@ -212,29 +212,16 @@ func (s *clusterState) planMembers(shard registry.ShardDefinition, move Move) (m
 }
 
 // checkNodeSupport fails if node answers and does not support the country's feature level, or has yet to copy shard
-// and lacks its object store.
+// and lacks one of its object stores.
 func (s *clusterState) checkNodeSupport(shard registry.ShardDefinition, node entry.Node) error {
 	switch level, report := s.registry.GetFeatureLevel(), s.reports[node.Number]; {
 	case report == nil:
 	case getMaxFeatureLevel(report) < level:
 		return entry.Errorf(entry.CodeUnsupportedVersion, "node %s does not support feature level %d; upgrade it", node.Name, level)
-	case report.LacksObjectStore && findShardReport(report, shard.Name).GetPosition() == 0 && s.hasObjects(shard):
-		return newUnsafeChangeError("node %s has no object_store, so it cannot copy %s, which has objects; set it, and restart the node", node.Name, shard.Name)
+	case findShardReport(report, shard.Name).GetPosition() == 0 && s.findOmittedSetting(shard, report) != "":
+		return newUnsafeChangeError("node %s has no %s, so it cannot copy %s, whose replicas have one; set it, and restart the node", node.Name, s.findOmittedSetting(shard, report), shard.Name)
 	}
 	return nil
-}
-
-// hasObjects reports whether most of the shard's replicas that answer and have records also have segments in an object store.
-func (s *clusterState) hasObjects(shard registry.ShardDefinition) bool {
-	answerCount, holderCount := 0, 0
-	for _, node := range s.registry.ListReplicaNodes(shard.Name) {
-		if report := findShardReport(s.reports[node.Number], shard.Name); report.GetPosition() > 0 {
-			if answerCount++; report.HasObjects || report.EvictedPosition > 0 {
-				holderCount++
-			}
-		}
-	}
-	return holderCount > answerCount/2
 }
 
 // selectSupportedNodes returns those of nodes that pass checkNodeSupport. If none does, it returns all, so that the

@@ -268,6 +268,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 	status.Overload = combineOverloads(status.Replicas)
 	s.addProblems(&status, shard)
 	status.Problems = append(status.Problems, status.listDivergenceProblems()...)
+	status.Problems = append(status.Problems, s.listOmittedStoreProblems(shard)...)
 	if shard.Name.IsRegistry() {
 		status.Problems = append(status.Problems, s.listSpareNodeProblems()...)
 	}

@@ -2,11 +2,16 @@ package operator
 
 import (
 	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
 // TakeOverStore makes the running history of shard the owner of its objects, and that of the registry the
@@ -21,4 +26,88 @@ func (o *Operator) TakeOverStore(ctx context.Context, shard entry.ShardName) (ep
 		return transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).TakeOverStore, request)
 	})
 	return response.GetEpoch(), err
+}
+
+// StoreRecords makes each object store hold shard up to position. It returns the problem of one that does not, or nil.
+// A node of an earlier release reports none.
+func StoreRecords(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64) (*api.Problem, error) {
+	request := &api.StoreRecordsRequest{Shard: string(shard), MinPosition: position}
+	return client.CallReplicas(ctx, logClient, shard, func(ctx context.Context, endpoint client.Endpoint) (*api.Problem, error) {
+		response, err := transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).StoreRecords, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return nil, nil
+		}
+		return response.GetProblem(), err
+	})
+}
+
+// StoreRegistry returns once each object store that the cluster owns holds the registry, without which it restores
+// nothing. It does nothing for a key that may only erase, since the registry has no erasable content.
+func (o *Operator) StoreRegistry(ctx context.Context) error {
+	return o.waitUntil(ctx, func() (string, error) {
+		state, err := getRegistry(ctx, o.Client, o.Country)
+		if err != nil {
+			return "", err
+		}
+		problem, err := StoreRecords(ctx, o.Client, state.GetName(), state.GetPosition())
+		switch {
+		case entry.GetCode(err) == entry.CodePermissionDenied:
+			return "", nil
+		case problem != nil && problem.Code != "store_not_owned":
+			return "the registry's upload to the object store (" + problem.Message + ")", nil
+		}
+		return "", err
+	})
+}
+
+// countObjectStores returns the number of stores that a node may have and, less only for an earlier release, that it is known to have.
+func countObjectStores(report *api.GetStatusResponse) (maxCount, minCount int) {
+	switch {
+	case report.LacksObjectStore:
+		return 0, 0
+	case report.HasSecondObjectStore == nil:
+		return 2, 0
+	case *report.HasSecondObjectStore:
+		return 2, 2
+	}
+	return 1, 1
+}
+
+// findOmittedSetting returns the setting of a store that most of the answering replicas of shard have and report lacks, or "".
+func (s *clusterState) findOmittedSetting(shard registry.ShardDefinition, report *api.GetStatusResponse) string {
+	ownCount, _ := countObjectStores(report)
+	answerCount, holderCount := 0, 0
+	for _, node := range s.registry.ListReplicaNodes(shard.Name) {
+		if replica := findShardReport(s.reports[node.Number], shard.Name); replica.GetPosition() > 0 {
+			_, count := countObjectStores(s.reports[node.Number])
+			if answerCount++; count > ownCount || ownCount == 0 && (replica.HasObjects || replica.EvictedPosition > 0) {
+				holderCount++
+			}
+		}
+	}
+	if holderCount <= answerCount/2 {
+		return ""
+	}
+	return objectstore.SettingNames[ownCount]
+}
+
+// listOmittedStoreProblems names each replica of shard whose node has fewer object stores than another node of the country.
+func (s *clusterState) listOmittedStoreProblems(shard registry.ShardDefinition) (problems []Problem) {
+	countryCount := 0
+	for _, report := range s.reports {
+		if report != nil {
+			_, count := countObjectStores(report)
+			countryCount = max(countryCount, count)
+		}
+	}
+	for _, node := range s.registry.ListReplicaNodes(shard.Name) {
+		if report := s.reports[node.Number]; report != nil {
+			if count, _ := countObjectStores(report); count < countryCount {
+				problems = append(problems, Problem{
+					"store_omitted", fmt.Sprintf("%s has no %s, unlike another node", node.Name, objectstore.SettingNames[count]), "give every node the same stores, and restart it",
+				})
+			}
+		}
+	}
+	return problems
 }

@@ -43,6 +43,9 @@ const (
 	AdminServiceCreateCheckpointProcedure = "/chainlog.v1.AdminService/CreateCheckpoint"
 	// AdminServiceCompactProcedure is the fully-qualified name of the AdminService's Compact RPC.
 	AdminServiceCompactProcedure = "/chainlog.v1.AdminService/Compact"
+	// AdminServiceStoreRecordsProcedure is the fully-qualified name of the AdminService's StoreRecords
+	// RPC.
+	AdminServiceStoreRecordsProcedure = "/chainlog.v1.AdminService/StoreRecords"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/chainlog.v1.AdminService/Recover"
 	// AdminServicePlanRecoveryProcedure is the fully-qualified name of the AdminService's PlanRecovery
@@ -75,6 +78,9 @@ type AdminServiceClient interface {
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
 	// `configure` or `erase` in the shard.
 	Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error)
+	// StoreRecords makes each object store hold the shard up to min_position, within 10 s, or returns
+	// the problem. Call any replica. It needs the permission of Compact.
+	StoreRecords(context.Context, *connect.Request[api.StoreRecordsRequest]) (*connect.Response[api.StoreRecordsResponse], error)
 	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
 	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
@@ -129,6 +135,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Compact")),
 			connect.WithClientOptions(opts...),
 		),
+		storeRecords: connect.NewClient[api.StoreRecordsRequest, api.StoreRecordsResponse](
+			httpClient,
+			baseURL+AdminServiceStoreRecordsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("StoreRecords")),
+			connect.WithClientOptions(opts...),
+		),
 		recover: connect.NewClient[api.RecoverRequest, api.RecoverResponse](
 			httpClient,
 			baseURL+AdminServiceRecoverProcedure,
@@ -168,6 +180,7 @@ type adminServiceClient struct {
 	compareChainHash   *connect.Client[api.CompareChainHashRequest, api.CompareChainHashResponse]
 	createCheckpoint   *connect.Client[api.CreateCheckpointRequest, api.CreateCheckpointResponse]
 	compact            *connect.Client[api.CompactRequest, api.CompactResponse]
+	storeRecords       *connect.Client[api.StoreRecordsRequest, api.StoreRecordsResponse]
 	recover            *connect.Client[api.RecoverRequest, api.RecoverResponse]
 	planRecovery       *connect.Client[api.PlanRecoveryRequest, api.PlanRecoveryResponse]
 	listLiveGrants     *connect.Client[api.ListLiveGrantsRequest, api.ListLiveGrantsResponse]
@@ -193,6 +206,11 @@ func (c *adminServiceClient) CreateCheckpoint(ctx context.Context, req *connect.
 // Compact calls chainlog.v1.AdminService.Compact.
 func (c *adminServiceClient) Compact(ctx context.Context, req *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
 	return c.compact.CallUnary(ctx, req)
+}
+
+// StoreRecords calls chainlog.v1.AdminService.StoreRecords.
+func (c *adminServiceClient) StoreRecords(ctx context.Context, req *connect.Request[api.StoreRecordsRequest]) (*connect.Response[api.StoreRecordsResponse], error) {
+	return c.storeRecords.CallUnary(ctx, req)
 }
 
 // Recover calls chainlog.v1.AdminService.Recover.
@@ -236,6 +254,9 @@ type AdminServiceHandler interface {
 	// erases. Call every replica, and every former one. It needs `configure` in the registry, or
 	// `configure` or `erase` in the shard.
 	Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error)
+	// StoreRecords makes each object store hold the shard up to min_position, within 10 s, or returns
+	// the problem. Call any replica. It needs the permission of Compact.
+	StoreRecords(context.Context, *connect.Request[api.StoreRecordsRequest]) (*connect.Response[api.StoreRecordsResponse], error)
 	// Recover resumes a shard without a leader from this node's log, unless that may lose a receipt
 	// whose loss the request does not accept. It needs `configure` in the registry.
 	Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error)
@@ -286,6 +307,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Compact")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceStoreRecordsHandler := connect.NewUnaryHandler(
+		AdminServiceStoreRecordsProcedure,
+		svc.StoreRecords,
+		connect.WithSchema(adminServiceMethods.ByName("StoreRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceRecoverHandler := connect.NewUnaryHandler(
 		AdminServiceRecoverProcedure,
 		svc.Recover,
@@ -326,6 +353,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCreateCheckpointHandler.ServeHTTP(w, r)
 		case AdminServiceCompactProcedure:
 			adminServiceCompactHandler.ServeHTTP(w, r)
+		case AdminServiceStoreRecordsProcedure:
+			adminServiceStoreRecordsHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
 		case AdminServicePlanRecoveryProcedure:
@@ -359,6 +388,10 @@ func (UnimplementedAdminServiceHandler) CreateCheckpoint(context.Context, *conne
 
 func (UnimplementedAdminServiceHandler) Compact(context.Context, *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.Compact is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) StoreRecords(context.Context, *connect.Request[api.StoreRecordsRequest]) (*connect.Response[api.StoreRecordsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.StoreRecords is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[api.RecoverRequest]) (*connect.Response[api.RecoverResponse], error) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,9 +10,12 @@ import (
 )
 
 // EraseThrough returns once no tail object or upload of the shard's history holds a body that a tombstone up to position covers.
-// It also replaces damaged objects, and updates Status.UnknownNames.
+// It also replaces damaged objects, stores the records up to position, and updates Status.UnknownNames.
 func (u *Uploader) EraseThrough(ctx context.Context, position uint64) error {
-	return u.eraseThrough(ctx, position, true)
+	if err := u.eraseThrough(ctx, position, true); err != nil {
+		return err
+	}
+	return u.StoreThrough(ctx, position)
 }
 
 func (u *Uploader) eraseThrough(ctx context.Context, position uint64, abortsUploads bool) error {
@@ -27,8 +31,8 @@ func (u *Uploader) eraseThrough(ctx context.Context, position uint64, abortsUplo
 		return err
 	}
 	for range maxErasureAttempts {
-		err = u.runRound(ctx, func(r *round) error { return r.eraseChunks(ctx, position) })
-		if !errors.Is(err, objectstore.ErrUploadAborted) && !errors.Is(err, errChunkIsDamaged) && !errors.Is(err, errListingIsStale) {
+		err = u.runRound(ctx, u.maintenanceSlot, func(r *round) error { return r.eraseChunks(ctx, position) })
+		if !errors.Is(err, objectstore.ErrUploadAborted) && !errors.Is(err, errChunkIsDamaged) && !errors.Is(err, errChunkRemains) {
 			break
 		}
 	}
@@ -45,35 +49,27 @@ func (u *Uploader) abortUploads(ctx context.Context) error {
 	return err
 }
 
-var errListingIsStale = errors.New("the object store has chunks that another replica uploaded during the erasure")
-
 func (r *round) eraseChunks(ctx context.Context, position uint64) error {
-	// A chunk beyond the replica's records is of another history only if the replica has caught up since the listing.
-	if len(r.foreign)+len(r.foreignStarts) > 0 {
-		if _, err := r.config.ConfirmPosition(ctx); err != nil {
-			return err
-		}
-	}
 	for _, start := range r.foreignStarts {
-		if chainHash, _ := r.config.Store.GetChainHash(start.Position); chainHash == start.chainHash {
-			return errListingIsStale
-		}
 		// It holds no record, and would make a restore search for its history.
 		if err := r.config.Bucket.Delete(ctx, start.Name); err != nil {
 			return err
 		}
 	}
-	unknownNames := r.listUnknownNames()
-	if len(unknownNames) < len(r.unknownNames)+len(r.foreign) {
-		return errListingIsStale
-	}
-	r.updateStatus(func(status *Status) { status.UnknownNames = unknownNames })
+	r.updateStatus(func(status *Status) {
+		status.UnknownNames = slices.Concat(r.unknownNames, r.selectUnreadableNames(status.UnknownNames))
+	})
 	var end uint64
 	for _, listed := range slices.Concat(r.chunks, r.damaged) {
 		end = max(end, listed.last)
 	}
-	r.verifyStarts(ctx)
-	_, err := r.verifyChunks(ctx, r.chunks)
+	err := r.unreadableErr
+	if err == nil {
+		err = r.verifyStarts(ctx)
+	}
+	if err == nil {
+		_, err = r.verifyChunks(ctx, r.chunks)
+	}
 	if err == nil {
 		err = r.advanceStart(ctx)
 	}
@@ -85,11 +81,23 @@ func (r *round) eraseChunks(ctx context.Context, position uint64) error {
 			err = r.rewriteFrom(ctx, outdated.first)
 		}
 	}
+	// A damaged chunk leaves no gap if earlier ones have its records, but only later ones replace it.
+	for _, listed := range r.damaged {
+		if _, isObsolete := r.findSuccessors(listed); err == nil && !isObsolete {
+			err = r.rewriteRange(ctx, listed.first, listed.last)
+		}
+	}
 	if err == nil {
 		err = r.deleteObsoleteObjects(ctx)
 	}
-	if _, isFound := r.findOutdatedChunk(position); err == nil && (isFound || len(r.damaged) > 0) {
-		return errListingIsStale
+	if _, isFound := r.findOutdatedChunk(position); isFound || len(r.damaged) > 0 {
+		return cmp.Or(err, errChunkRemains)
 	}
 	return err
+}
+
+var errChunkRemains = errors.New("a chunk in the object store is outdated or damaged, and has no complete successor yet")
+
+func (r *round) selectUnreadableNames(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(r.unreadableNames, name) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -63,7 +64,20 @@ func (l Location) CheckSegmentHead(ctx context.Context, lastPosition uint64, cha
 	if err != nil {
 		return fmt.Errorf("read object %s: %w", name, err)
 	}
-	content, err := l.readObject(ctx, listed[0], maxHeadProofBytes)
+	// Two stores may have different sizes.
+	for _, object := range listed {
+		_, err = objectstore.ReadAnyCopy(ctx, l.Bucket, isDamage, func(ctx context.Context) (any, error) {
+			return nil, l.checkHeadObject(ctx, object, lastPosition, chainHash, verifyHead)
+		})
+		if !isDamage(err) {
+			break
+		}
+	}
+	return err
+}
+
+func (l Location) checkHeadObject(ctx context.Context, object objectstore.Object, lastPosition uint64, chainHash entry.Hash, verifyHead func(proof.Head) error) error {
+	content, err := l.readObject(ctx, object, maxHeadProofBytes)
 	if err != nil {
 		return err
 	}
@@ -75,7 +89,7 @@ func (l Location) CheckSegmentHead(ctx context.Context, lastPosition uint64, cha
 		err = verifyHead(proved.Head)
 	}
 	if err != nil {
-		return newInvalidError(name, err)
+		return newInvalidError(object.Name, err)
 	}
 	return nil
 }

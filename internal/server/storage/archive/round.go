@@ -1,17 +1,21 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -21,57 +25,87 @@ const (
 	smallChunkBytes  = 256 << 10
 )
 
-// round changes a shard's tail objects, starting from one listing. Rounds may run concurrently, on any replicas.
+// round changes a shard's tail objects in one store, starting from one listing. Rounds may run concurrently, on any replicas.
 type round struct {
 	*Uploader
-	// listing has only the objects of the replica's history, and follows the round's changes.
+	// listing has only the objects of the replica's history, and follows the round's changes. Its unknownNames include the foreign chunks.
 	listing
-	// damaged are the chunks that failed a read or lack a copy, and foreign those of another history or beyond the replica's records.
-	damaged, foreign []chunk
-	foreignStarts    []Start
-	verifiedNames    map[string]bool
-	generation       uint64
+	// number orders the listings of an Uploader.
+	number uint64
+	// damaged are the chunks with the replica's records that have failed verifyChunk.
+	damaged       []chunk
+	foreignStarts []Start
+	// unreadableNames have storage.OriginUnreadable. unreadableErr is the cause for one, unless all precede the replica's records.
+	unreadableNames []string
+	unreadableErr   error
+	verifiedNames   map[string]bool
+	generation      uint64
 }
 
-func (u *Uploader) beginRound(ctx context.Context) (*round, error) {
+// beginRound classifies the listed objects by their names. Only with mayCatchUp does it find one foreign that ends beyond the replica's records.
+func (u *Uploader) beginRound(ctx context.Context, mayCatchUp bool) (*round, error) {
+	number := u.roundCount.Add(1)
 	found, err := u.config.listTailObjects(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := &round{Uploader: u, listing: listing{unknownNames: found.unknownNames}, verifiedNames: map[string]bool{}}
-	// An object whose position is unreadable counts as neither.
-	compare := func(position uint64, listedHash entry.Hash) (isOwn, isForeign bool) {
-		if position > u.config.Store.GetPosition() {
-			return false, true
+	r := &round{Uploader: u, listing: listing{unknownNames: found.unknownNames}, number: number, verifiedNames: map[string]bool{}}
+	hasCaughtUp := sync.OnceValue(func() bool { return mayCatchUp && u.hasCaughtUp(ctx) })
+	classifyName := func(name string, position uint64, chainHash entry.Hash) storage.ObjectOrigin {
+		origin, err := u.config.Store.ClassifyObject(storage.ObjectClaim{Position: position, ChainHash: chainHash}, hasCaughtUp)
+		if err != nil {
+			r.unreadableNames = append(r.unreadableNames, name)
 		}
-		chainHash, err := u.config.Store.GetChainHash(position)
-		return err == nil && chainHash == listedHash, !errors.Is(err, storage.ErrNotStored) && chainHash != listedHash
+		if err != nil && !errors.Is(err, storage.ErrNotStored) {
+			r.unreadableErr = fmt.Errorf("compare %s with the replica's records: %w", name, err)
+		}
+		return origin
 	}
+	damagedNames := u.retainDamagedNames(found)
 	for _, start := range found.starts {
-		if isOwn, isForeign := compare(start.Position, start.chainHash); isOwn && !start.LacksCopy {
-			r.starts = append(r.starts, start)
-		} else if isForeign {
+		switch origin := classifyName(start.Name, start.Position, start.chainHash); {
+		case origin == storage.OriginForeign:
 			r.foreignStarts = append(r.foreignStarts, start)
+		case origin == storage.OriginOwn && !damagedNames[start.Name]:
+			r.starts = append(r.starts, start)
 		}
 	}
 	for _, listed := range found.chunks {
 		r.generation = max(r.generation, listed.generation)
-		if isOwn, isForeign := compare(listed.last, listed.lastChainHash); isOwn && listed.LacksCopy {
+		switch origin := classifyName(listed.Name, listed.last, listed.lastChainHash); {
+		case origin == storage.OriginForeign:
+			r.unknownNames = append(r.unknownNames, listed.Name)
+		case origin == storage.OriginOwn && damagedNames[listed.Name]:
 			r.damaged = append(r.damaged, listed)
-		} else if isOwn {
+		case origin == storage.OriginOwn:
 			r.chunks = append(r.chunks, listed)
-		} else if isForeign {
-			r.foreign = append(r.foreign, listed)
 		}
 	}
 	r.publishPosition()
 	return r, nil
 }
 
-// publishPosition returns the position up to which a restore would reach, and gives it to the Uploader.
+// retainDamagedNames forgets the damaged objects that found lacks, and returns the others.
+func (u *Uploader) retainDamagedNames(found listing) map[string]bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	maps.DeleteFunc(u.damagedNames, func(name string, _ bool) bool {
+		return !slices.ContainsFunc(found.chunks, func(c chunk) bool { return c.Name == name }) && !slices.ContainsFunc(found.starts, func(s Start) bool { return s.Name == name })
+	})
+	return maps.Clone(u.damagedNames)
+}
+
+// findStoredPosition returns the position up to which a restore would reach.
+func (r *round) findStoredPosition() uint64 { return findContiguousEnd(r.chunks, r.getStartPosition()) }
+
+// publishPosition returns findStoredPosition, and gives it to the Uploader unless that has one from a later listing.
 func (r *round) publishPosition() uint64 {
-	position := findContiguousEnd(r.chunks, r.getStartPosition())
-	r.setPosition(position)
+	position := r.findStoredPosition()
+	r.updateStatus(func(status *Status) {
+		if r.number >= r.publishedNumber {
+			status.Position, r.publishedNumber = position, r.number
+		}
+	})
 	return position
 }
 
@@ -90,15 +124,46 @@ func (r *round) putObject(ctx context.Context, name string, encode func() ([]byt
 	return object, nil
 }
 
-// findSegmentsEnd returns the end of the consecutive segments that the replica has found in the store.
-func (u *Uploader) findSegmentsEnd(knownEnd uint64) uint64 {
-	store := u.config.Store
-	end := max(knownEnd, store.GetEvictedPosition())
-	references, _, _ := store.ListReferences(end + 1) // The storage.Archiver reports a failure.
-	for i := 0; i < len(references) && references[i].IsVerified; i++ {
-		end += store.GetSegmentLength()
+// listVerifiedSegments returns the end of the segments that are up to knownEnd or evicted, and the verified objects that continue them.
+func (u *Uploader) listVerifiedSegments(knownEnd uint64) (end uint64, _ []storage.Reference) {
+	end = max(knownEnd, u.config.Store.GetEvictedPosition())
+	references, _, _ := u.config.Store.ListReferences(end + 1) // The storage.Archiver reports a failure.
+	if index := slices.IndexFunc(references, func(reference storage.Reference) bool { return !reference.IsVerified }); index >= 0 {
+		return end, references[:index]
 	}
-	return end
+	return end, references
+}
+
+// findSegmentsEnd returns the end of the consecutive segments that this store has. It lists them, since the replica may have
+// verified an object in the other store, or in a lost one. No chunk could replace an evicted one, whose absence the storage.Archiver reports.
+func (r *round) findSegmentsEnd(ctx context.Context) (uint64, error) {
+	end, references := r.listVerifiedSegments(r.getStartPosition())
+	if len(references) == 0 {
+		return end, nil
+	}
+	directory, prefix := r.config.getPrefix(storage.ShardsDirectory), references[0].GetSegmentPrefix()
+	for !strings.HasPrefix(references[len(references)-1].GetSegmentPrefix(), prefix) {
+		prefix = prefix[:len(prefix)-1]
+	}
+	objects, err := r.config.Bucket.List(ctx, directory+prefix)
+	if err != nil {
+		return end, fmt.Errorf("list %s: %w", directory+prefix, err)
+	}
+	listed := map[uint64][]sealed.Name{}
+	for _, object := range objects {
+		if name, isValid := sealed.ParseName(strings.TrimPrefix(object.Name, directory)); isValid {
+			listed[name.First] = append(listed[name.First], name)
+		}
+	}
+	for _, verified := range references {
+		if !slices.ContainsFunc(listed[verified.First], func(name sealed.Name) bool {
+			return name.LastChainHash == verified.LastChainHash && name.Compare(verified.Name) >= 0
+		}) {
+			break
+		}
+		end += r.config.Store.GetSegmentLength()
+	}
+	return end, nil
 }
 
 func (r *round) readLocalState(position uint64) ([]byte, error) {
@@ -111,10 +176,11 @@ func (r *round) readLocalState(position uint64) ([]byte, error) {
 
 // advanceStart records the segments that have reached the store since the last start.
 func (r *round) advanceStart(ctx context.Context) error {
-	start := Start{Position: r.findSegmentsEnd(r.getStartPosition())}
-	if start.Position == r.getStartPosition() {
-		return nil
+	end, err := r.findSegmentsEnd(ctx)
+	if err != nil || end == r.getStartPosition() {
+		return err
 	}
+	start := Start{Position: end}
 	state, err := r.readLocalState(start.Position)
 	if err == nil {
 		start.chainHash, err = r.config.Store.GetChainHash(start.Position)
@@ -128,6 +194,7 @@ func (r *round) advanceStart(ctx context.Context) error {
 	}
 	if err == nil {
 		r.starts = append(r.starts, start)
+		r.updateStatus(func(*Status) { delete(r.damagedNames, start.Name) })
 	}
 	return err
 }
@@ -154,7 +221,7 @@ func (r *round) uploadChunk(ctx context.Context, head proof.Head, first, to uint
 	store, isRewrite := r.config.Store, first <= r.publishPosition()
 	r.generation++
 	uploaded := chunk{first: first, erasedPosition: head.Size, generation: r.generation, nonce: rand.Uint32()}
-	page, count, err := store.ReadRecords(first, to, fullChunkBytes)
+	page, count, err := store.ReadRecords(first, to, r.fullChunkBytes)
 	if err != nil {
 		return 0, err
 	}
@@ -192,9 +259,12 @@ func (r *round) applyCommittedTombstones(ctx context.Context, uploaded chunk, pa
 	if err != nil || !r.mayHaveTombstone(uploaded.erasedPosition, position) {
 		return page, err
 	}
-	page = nil
-	for next := uploaded.first; next <= uploaded.last; {
-		part, count, err := r.config.Store.ReadRecords(next, uploaded.last, fullChunkBytes)
+	return r.readLocalPage(uploaded.first, uploaded.last)
+}
+
+func (r *round) readLocalPage(first, last uint64) (page []byte, _ error) {
+	for next := first; next <= last; {
+		part, count, err := r.config.Store.ReadRecords(next, last, fullChunkBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -205,20 +275,46 @@ func (r *round) applyCommittedTombstones(ctx context.Context, uploaded chunk, pa
 
 // rewriteFrom uploads the stored records from position first on again, which makes their chunks obsolete.
 func (r *round) rewriteFrom(ctx context.Context, first uint64) error {
+	return r.rewriteRange(ctx, first, math.MaxUint64)
+}
+
+// rewriteRange is rewriteFrom that ends at position to, or at the newest head.
+func (r *round) rewriteRange(ctx context.Context, first, to uint64) error {
 	head, err := r.waitForHead(ctx, r.publishPosition())
-	for last := max(first-1, r.getStartPosition()); last < head.Size && err == nil; {
-		last, err = r.uploadChunk(ctx, head, last+1, head.Size)
+	for last := max(first-1, r.getStartPosition()); last < min(to, head.Size) && err == nil; {
+		last, err = r.uploadChunk(ctx, head, last+1, min(to, head.Size))
 	}
 	return err
 }
 
-func (r *round) mergeSmallChunks(ctx context.Context) error {
+// findMergePosition returns the first position of the chunks that should become one, or 0.
+func (r *round) findMergePosition() uint64 {
 	sorted := sortByFirstPosition(r.chunks)
 	last := sorted[max(0, len(sorted)-mergedChunkCount):]
 	if len(last) < mergedChunkCount || slices.ContainsFunc(last, func(c chunk) bool { return c.Size >= smallChunkBytes }) {
-		return nil
+		return 0
 	}
-	return r.rewriteFrom(ctx, last[0].first)
+	return last[0].first
+}
+
+// needsCleanup reports whether cleanUp would change the store.
+func (r *round) needsCleanup() bool {
+	return r.findMergePosition() > 0 || len(r.starts) > 1 || slices.ContainsFunc(slices.Concat(r.chunks, r.damaged), func(listed chunk) bool {
+		_, isObsolete := r.findSuccessors(listed)
+		return isObsolete
+	})
+}
+
+// cleanUp merges small chunks, and deletes obsolete objects.
+func (r *round) cleanUp(ctx context.Context) error {
+	// A merge that was interrupted before its deletions needs no second one.
+	err := r.deleteObsoleteObjects(ctx)
+	if first := r.findMergePosition(); first > 0 && err == nil {
+		if err = r.rewriteFrom(ctx, first); err == nil {
+			err = r.deleteObsoleteObjects(ctx)
+		}
+	}
+	return err
 }
 
 // findOutdatedChunk returns the earliest chunk that may hold a body which a tombstone up to position covers.
@@ -231,59 +327,22 @@ func (r *round) findOutdatedChunk(position uint64) (_ chunk, isFound bool) {
 	return chunk{}, false
 }
 
-// verifyChunks reads those of chunks that the round has not read, and reports whether all are intact. It moves the others to r.damaged.
-func (r *round) verifyChunks(ctx context.Context, chunks []chunk) (areIntact bool, _ error) {
-	damagedCount := len(r.damaged)
-	for _, listed := range slices.Clone(chunks) {
-		if r.verifiedNames[listed.Name] {
-			continue
-		}
-		err := objectstore.CheckEachCopy(ctx, r.config.Bucket, func(ctx context.Context) error {
-			_, err := r.config.readChunk(ctx, listed, r.config.VerifyHead)
-			return err
-		})
-		switch {
-		case isDamage(err):
-			r.config.Logger.Info("a chunk in the object store is unusable, and is replaced", "error", err)
-			r.chunks, r.damaged = slices.DeleteFunc(r.chunks, func(c chunk) bool { return c == listed }), append(r.damaged, listed)
-		case err != nil:
-			return false, err
-		default:
-			r.verifiedNames[listed.Name] = true
+// findSuccessors returns the later chunks that overlap listed, and whether they and the segments have all its records.
+func (r *round) findSuccessors(listed chunk) (successors []chunk, isObsolete bool) {
+	first := max(listed.first, r.getStartPosition()+1)
+	for _, other := range r.chunks {
+		if max(first, other.first) <= min(listed.last, other.last) && compareLatestFirst(other, listed) < 0 {
+			successors = append(successors, other)
 		}
 	}
-	return len(r.damaged) == damagedCount, nil
-}
-
-// verifyStarts forgets the starts whose state is not the replica's, or whose segment has no valid head, so that advanceStart replaces them.
-func (r *round) verifyStarts(ctx context.Context) {
-	r.starts = slices.DeleteFunc(r.starts, func(start Start) bool {
-		expected, localErr := r.readLocalState(start.Position)
-		return localErr == nil && isDamage(objectstore.CheckEachCopy(ctx, r.config.Bucket, func(ctx context.Context) error {
-			actual, err := r.config.readStart(ctx, start)
-			if err == nil && !bytes.Equal(actual, expected) {
-				return newInvalidError(start.Name, errors.New("it has another state"))
-			}
-			if err == nil {
-				err = r.config.CheckSegmentHead(ctx, start.Position, start.chainHash, r.config.VerifyHead)
-			}
-			return err
-		}))
-	})
+	return successors, findContiguousEnd(successors, first-1) >= listed.last
 }
 
 // deleteObsoleteObjects deletes the earlier starts, and each chunk whose records are in segments or in later chunks that it has read back.
 func (r *round) deleteObsoleteObjects(ctx context.Context) error {
-	startPosition := r.getStartPosition()
 	for _, listed := range slices.Concat(r.chunks, r.damaged) {
-		first := max(listed.first, startPosition+1)
-		var successors []chunk
-		for _, other := range r.chunks {
-			if max(first, other.first) <= min(listed.last, other.last) && compareLatestFirst(other, listed) < 0 {
-				successors = append(successors, other)
-			}
-		}
-		if findContiguousEnd(successors, first-1) < listed.last {
+		successors, isObsolete := r.findSuccessors(listed)
+		if !isObsolete {
 			continue
 		}
 		if areIntact, err := r.verifyChunks(ctx, successors); err != nil {
@@ -297,11 +356,12 @@ func (r *round) deleteObsoleteObjects(ctx context.Context) error {
 		isDeleted := func(c chunk) bool { return c == listed }
 		r.chunks, r.damaged = slices.DeleteFunc(r.chunks, isDeleted), slices.DeleteFunc(r.damaged, isDeleted)
 	}
-	for _, start := range r.starts {
-		if start.Position < startPosition {
+	for _, start := range slices.Clone(r.starts) {
+		if start.Position < r.getStartPosition() {
 			if err := r.config.Bucket.Delete(ctx, start.Name); err != nil {
 				return fmt.Errorf("delete %s: %w", start.Name, err)
 			}
+			r.starts = slices.DeleteFunc(r.starts, func(other Start) bool { return other == start })
 		}
 	}
 	return nil

@@ -1,17 +1,21 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -64,6 +68,8 @@ type Status struct {
 	Position uint64
 	// Age is the time since the replica first had a signed head after Position, or 0.
 	Age time.Duration
+	// UnverifiedAge is the time for which a RequestVerification has been unanswered, or 0. Meanwhile Position may be too high.
+	UnverifiedAge time.Duration
 	// Err is the failure of the last step that used the store.
 	Err error
 	// IsErasureLate means that the erasure has failed for Config.ErasureInterval.
@@ -72,23 +78,43 @@ type Status struct {
 	UnknownNames []string
 }
 
-// Uploader keeps a shard's records after its last uploaded segment in the store. Every replica runs one. It only reads
+// Uploader keeps a shard's records after its last uploaded segment in one store. Every replica runs one. It only reads
 // the replica's storage, so no append waits for it. It is safe for concurrent use.
 //
-// roundSlot keeps the replica's rounds from repeating each other's uploads. mutex guards the fields after it,
-// is taken after roundSlot, and is never held during I/O.
+// uploadSlot keeps the rounds that add records from repeating each other's uploads, and maintenanceSlot those that
+// rewrite or delete. So no new record waits for an erasure. No round holds both. mutex guards the fields after it,
+// is taken after a slot, and is never held during I/O.
 type Uploader struct {
-	config    Config
-	roundSlot *semaphore.Weighted
+	config Config
+	// fullChunkBytes is the constant, except in tests.
+	fullChunkBytes              int
+	uploadSlot, maintenanceSlot *semaphore.Weighted
+	roundCount                  atomic.Uint64
+	isCleanupDue                atomic.Bool
+	// mayKeepDeletedObjects is false after a successful erasure, which includes objectstore.Bucket.CheckDeletion.
+	mayKeepDeletedObjects atomic.Bool
 
-	// Only Run uses these.
-	erasedAt, erasureFailedAt, listedAt time.Time
-	startPosition                       uint64
+	// Only uploadIfDue uses these.
+	listedAt      time.Time
+	startPosition uint64
+	// Only eraseIfDue uses these.
+	erasedAt, erasureFailedAt time.Time
+	// lastHead is the newest head that the replica's history is known to contain.
+	lastHead batch.Anchor
+	lastNote []byte
 
-	mutex  sync.Mutex
-	status Status
+	mutex                     sync.Mutex
+	status                    Status
+	uploadErr, maintenanceErr error
+	// publishedNumber is that of the round which set status.Position.
+	publishedNumber uint64
 	// observedHeads are the ascending heads after status.Position.
 	observedHeads []observedHead
+	// damagedNames are the listed objects that have failed a verification.
+	damagedNames map[string]bool
+	// unverifiedSince is the time of the first unanswered RequestVerification, and verificationRequestCount counts all.
+	unverifiedSince          time.Time
+	verificationRequestCount uint64
 }
 
 type observedHead struct {
@@ -96,20 +122,38 @@ type observedHead struct {
 	observedAt time.Time
 }
 
-// NewUploader returns an Uploader. Call Run.
+// NewUploader returns the Uploader of a single store. Call Run.
 func NewUploader(config Config) *Uploader {
 	config.Bucket = objectstore.GuardWrites(config.Bucket, func(ctx context.Context, _ string) error { return config.CheckOwnership(ctx) })
-	return &Uploader{config: config, roundSlot: semaphore.NewWeighted(1)}
+	u := &Uploader{config: config, fullChunkBytes: fullChunkBytes, uploadSlot: semaphore.NewWeighted(1), maintenanceSlot: semaphore.NewWeighted(1), damagedNames: map[string]bool{}}
+	u.mayKeepDeletedObjects.Store(true)
+	return u
+}
+
+// RequestVerification makes Run read every tail object again, because the store, its owner or the replica's history has changed.
+func (u *Uploader) RequestVerification() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.unverifiedSince = cmp.Or(u.unverifiedSince, time.Now())
+	u.verificationRequestCount++
 }
 
 // GetStatus does not wait for the store.
 func (u *Uploader) GetStatus() Status {
+	isBackfilling := u.isBackfilling()
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.observeHead()
 	status := u.status
 	if len(u.observedHeads) > 0 {
 		status.Age = time.Since(u.observedHeads[0].observedAt)
+	}
+	if !u.unverifiedSince.IsZero() && !isBackfilling {
+		status.UnverifiedAge = time.Since(u.unverifiedSince)
+	}
+	status.Err = cmp.Or(u.uploadErr, u.maintenanceErr)
+	if errors.Is(u.maintenanceErr, objectstore.ErrNotOwner) {
+		status.Err = u.maintenanceErr
 	}
 	return status
 }
@@ -135,42 +179,98 @@ func (u *Uploader) updateStatus(update func(*Status)) {
 	u.observedHeads = slices.DeleteFunc(u.observedHeads, func(head observedHead) bool { return head.size <= u.status.Position })
 }
 
-func (u *Uploader) setPosition(position uint64) {
-	u.updateStatus(func(status *Status) { status.Position = position })
-}
-
 // Run uploads until ctx ends. An idle shard makes one request in each idleListingInterval.
 func (u *Uploader) Run(ctx context.Context) {
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	maintenance.Go(func() { u.repeatStep(ctx, u.maintainIfDue, &u.maintenanceErr) })
+	u.repeatStep(ctx, u.uploadIfDue, &u.uploadErr)
+}
+
+// repeatStep keeps the result of step in lastErr, which u.mutex guards.
+func (u *Uploader) repeatStep(ctx context.Context, step func(context.Context) error, lastErr *error) {
 	for interval := stepInterval; wait.Sleep(ctx, interval); {
-		// A failed erasure must not keep new records out of the store.
-		err := u.eraseIfDue(ctx)
-		if !errors.Is(err, objectstore.ErrNotOwner) {
-			err = cmp.Or(u.uploadIfDue(ctx), err)
+		err := step(ctx)
+		if errors.Is(err, objectstore.ErrNotOwner) {
+			u.RequestVerification()
 		}
-		if errors.Is(err, errChunkIsDamaged) {
-			u.erasedAt = time.Time{}
-		}
-		u.updateStatus(func(status *Status) { status.Err = err })
+		u.updateStatus(func(*Status) { *lastErr = err })
 		if interval = min(2*interval, maxStepInterval); err == nil {
 			interval = stepInterval
 		}
 	}
 }
 
+func (u *Uploader) maintainIfDue(ctx context.Context) error {
+	err := u.eraseIfDue(ctx)
+	if errors.Is(err, objectstore.ErrNotOwner) {
+		return err
+	}
+	return cmp.Or(u.cleanUpIfDue(ctx), err)
+}
+
+func (u *Uploader) cleanUpIfDue(ctx context.Context) error {
+	if !u.isCleanupDue.Swap(false) {
+		return nil
+	}
+	err := u.runRound(ctx, u.maintenanceSlot, func(r *round) error { return r.cleanUp(ctx) })
+	if err != nil {
+		u.isCleanupDue.Store(true)
+	}
+	return err
+}
+
+// detectAbandonedHead requests a verification if a recovery has replaced records of the running replica. size is that of its head.
+func (u *Uploader) detectAbandonedHead(size uint64) {
+	// An evicted position would need a read of the store. The Archiver reports an object of another history.
+	if u.lastHead.Position > u.config.Store.GetEvictedPosition() {
+		origin, _ := u.config.Store.ClassifyObject(storage.ObjectClaim{Position: u.lastHead.Position, ChainHash: u.lastHead.ChainHash}, func() bool { return true })
+		if origin == storage.OriginForeign {
+			u.RequestVerification()
+		}
+	}
+	if chainHash, err := u.config.Store.GetChainHash(size); err == nil {
+		u.lastHead = batch.Anchor{Position: size, ChainHash: chainHash}
+	}
+}
+
 func (u *Uploader) eraseIfDue(ctx context.Context) error {
-	size, _ := u.config.GetHead()
-	if size == 0 || u.isBackfilling() || !u.erasedAt.IsZero() && time.Since(u.erasedAt) <= u.config.ErasureInterval {
+	size, note := u.config.GetHead()
+	if size == 0 || u.isBackfilling() {
+		return nil
+	}
+	if !bytes.Equal(note, u.lastNote) {
+		u.detectAbandonedHead(size)
+		u.lastNote = note
+	}
+	u.mutex.Lock()
+	requestCount, isRequested := u.verificationRequestCount, !u.unverifiedSince.IsZero()
+	u.mutex.Unlock()
+	isIntervalOver := !u.erasedAt.IsZero() && time.Since(u.erasedAt) > u.config.ErasureInterval
+	if !isRequested && !isIntervalOver && !u.erasedAt.IsZero() {
 		return nil
 	}
 	// Only a later erasure aborts uploads, since a starting replica would otherwise disturb its leader.
-	err := u.eraseThrough(ctx, size, !u.erasedAt.IsZero())
+	err := u.eraseThrough(ctx, size, isIntervalOver)
+	u.mayKeepDeletedObjects.Store(err != nil)
 	if u.erasureFailedAt = cmp.Or(u.erasureFailedAt, time.Now()); err == nil {
-		u.erasedAt, u.listedAt, u.erasureFailedAt = time.Now(), time.Now(), time.Time{}
+		if u.erasureFailedAt = (time.Time{}); isIntervalOver || u.erasedAt.IsZero() {
+			u.erasedAt = time.Now()
+		}
 	}
 	u.updateStatus(func(status *Status) {
 		status.IsErasureLate = err != nil && time.Since(u.erasureFailedAt) > u.config.ErasureInterval
+		if err == nil && requestCount == u.verificationRequestCount {
+			u.unverifiedSince = time.Time{}
+		}
 	})
 	return err
+}
+
+// hasNewSegments reports whether the replica knows of objects that no start records.
+func (u *Uploader) hasNewSegments() bool {
+	end, references := u.listVerifiedSegments(u.startPosition)
+	return end > u.startPosition || len(references) > 0
 }
 
 func (u *Uploader) uploadIfDue(ctx context.Context) error {
@@ -180,64 +280,93 @@ func (u *Uploader) uploadIfDue(ctx context.Context) error {
 		delay = uploadDelay
 	}
 	switch {
-	case size == 0:
+	case size == 0 || errors.Is(status.Err, objectstore.ErrNotOwner):
 		return nil
 	case status.Age >= delay, len(status.UnknownNames) > 0 && time.Since(u.listedAt) > takeoverDelay:
-	case isLeader && (time.Since(u.listedAt) > idleListingInterval || u.findSegmentsEnd(u.startPosition) > u.startPosition):
+	case isLeader && (time.Since(u.listedAt) > idleListingInterval || u.hasNewSegments()):
 	default:
 		return nil
 	}
-	return u.runRound(ctx, func(r *round) error {
+	return u.runRound(ctx, u.uploadSlot, func(r *round) error {
 		defer func() { u.listedAt, u.startPosition = time.Now(), r.getStartPosition() }()
-		listedNames := r.listUnknownNames()
+		// Only an erasure adds names, after it has checked the ownership.
 		u.updateStatus(func(status *Status) {
-			status.UnknownNames = slices.DeleteFunc(listedNames, func(name string) bool { return !slices.Contains(status.UnknownNames, name) })
+			status.UnknownNames = slices.DeleteFunc(slices.Clone(status.UnknownNames), func(name string) bool {
+				return !slices.Contains(r.unknownNames, name) && !slices.Contains(r.unreadableNames, name)
+			})
 		})
 		switch {
 		case !isLeader && u.GetStatus().Age < delay:
 			return nil
 		case u.isBackfilling():
 			return errIsBackfilling
-		case u.erasedAt.IsZero() || !u.erasureFailedAt.IsZero():
-			if err := u.config.Bucket.CheckDeletion(ctx); err != nil {
-				return err
-			}
 		}
 		return r.uploadThrough(ctx, size)
 	})
 }
 
-// UploadThrough stores the records up to position at once, unless many sealed segments await their upload.
+// UploadThrough stores the records up to position at once, unless many sealed segments await their upload. It then
+// deletes what that has made obsolete.
 func (u *Uploader) UploadThrough(ctx context.Context, position uint64) error {
-	return u.runRound(ctx, func(r *round) error { return r.uploadThrough(ctx, position) })
+	return cmp.Or(u.uploadWithoutCleanup(ctx, position), u.cleanUpIfDue(ctx))
+}
+
+func (u *Uploader) uploadWithoutCleanup(ctx context.Context, position uint64) error {
+	return u.runRound(ctx, u.uploadSlot, func(r *round) error { return r.uploadThrough(ctx, position) })
+}
+
+// StoreThrough is UploadThrough that fails unless a restore then reaches position.
+func (u *Uploader) StoreThrough(ctx context.Context, position uint64) error {
+	if err := u.config.CheckOwnership(ctx); err != nil {
+		return err
+	}
+	err := objectstore.ErrUploadAborted
+	for attempt := 0; attempt < maxErasureAttempts && errors.Is(err, objectstore.ErrUploadAborted); attempt++ {
+		err = u.runRound(ctx, u.uploadSlot, func(r *round) error {
+			err := r.uploadThrough(ctx, position)
+			if end := r.findStoredPosition(); end < position {
+				return cmp.Or(err, fmt.Errorf("it ends at position %d, and sealed segments are uploaded first", end))
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 func (r *round) uploadThrough(ctx context.Context, position uint64) error {
+	if r.mayKeepDeletedObjects.Load() {
+		if err := r.config.Bucket.CheckDeletion(ctx); err != nil {
+			return err
+		}
+	}
 	var err error
 	startErr := r.advanceStart(ctx)
 	if !r.isBehindSegments() {
 		err = r.appendThrough(ctx, position)
 	}
-	if err == nil {
-		err = r.mergeSmallChunks(ctx)
-	}
-	if err == nil {
-		err = r.deleteObsoleteObjects(ctx)
+	if r.needsCleanup() {
+		r.isCleanupDue.Store(true)
 	}
 	return cmp.Or(err, startErr)
 }
 
-func (u *Uploader) runRound(ctx context.Context, run func(*round) error) error {
-	if err := u.roundSlot.Acquire(ctx, 1); err != nil {
+// runRound takes slot, which is u.uploadSlot or u.maintenanceSlot.
+func (u *Uploader) runRound(ctx context.Context, slot *semaphore.Weighted, run func(*round) error) error {
+	if err := slot.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer u.roundSlot.Release(1)
-	r, err := u.beginRound(ctx)
+	defer slot.Release(1)
+	r, err := u.beginRound(ctx, slot == u.maintenanceSlot)
 	if err != nil {
 		return err
 	}
 	defer r.publishPosition()
 	return run(r)
+}
+
+func (u *Uploader) hasCaughtUp(ctx context.Context) bool {
+	_, err := u.config.ConfirmPosition(ctx)
+	return err == nil
 }
 
 // isBackfilling reports whether the replica lacks records that no segment in the store is known to hold.
@@ -249,17 +378,6 @@ func (u *Uploader) isBackfilling() bool {
 func (r *round) isBehindSegments() bool {
 	store := r.config.Store
 	return !r.config.Shard.IsRegistry() && store.GetSyncedPosition() >= r.publishPosition()+(maxPendingSegmentCount+1)*store.GetSegmentLength()
-}
-
-func (r *round) listUnknownNames() []string {
-	names := slices.Clone(r.unknownNames)
-	for _, listed := range r.foreign {
-		// The replica may have reached the chunk since the listing.
-		if chainHash, _ := r.config.Store.GetChainHash(listed.last); chainHash != listed.lastChainHash {
-			names = append(names, listed.Name)
-		}
-	}
-	return names
 }
 
 // mayHaveTombstone is false if the replica has no tombstone after position start, up to position end.
@@ -298,14 +416,14 @@ func (u *Uploader) PrepareObject(ctx context.Context, lastPosition uint64, isRew
 	position := u.config.Store.GetPosition()
 	switch lacksTombstone := u.mayHaveTombstone(u.GetStatus().Position, position); {
 	case isRewrite && lacksTombstone:
-		return u.runRound(ctx, func(r *round) error {
+		return u.runRound(ctx, u.uploadSlot, func(r *round) error {
 			_ = r.advanceStart(ctx) // It may need the object that is being replaced.
 			return r.appendThrough(ctx, position)
 		})
 	case isRewrite:
 		return nil
 	case lacksTombstone:
-		if err := u.UploadThrough(ctx, position); err != nil {
+		if err := u.uploadWithoutCleanup(ctx, position); err != nil {
 			return err
 		}
 	}

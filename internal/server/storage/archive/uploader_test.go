@@ -73,10 +73,26 @@ func (b *memoryBucket) Put(ctx context.Context, name string, write func(io.Write
 	})
 }
 
+func (b *memoryBucket) PutMarker(ctx context.Context, name string, content []byte) error {
+	return b.runRequest(ctx, func() error { b.objects[name] = content; return nil })
+}
+
+func (b *memoryBucket) Create(ctx context.Context, name string, content []byte) error {
+	return b.runRequest(ctx, func() error {
+		if _, exists := b.objects[name]; exists {
+			return fs.ErrExist
+		}
+		b.objects[name] = content
+		return nil
+	})
+}
+
 func (b *memoryBucket) ReadRange(ctx context.Context, name string, offset, length int64) (data []byte, err error) {
 	err = b.runRequest(ctx, func() error {
-		if b.objects[name] == nil {
+		if content, exists := b.objects[name]; !exists {
 			return fs.ErrNotExist
+		} else if offset+length > int64(len(content)) {
+			return io.ErrUnexpectedEOF
 		}
 		data = b.objects[name][offset : offset+length]
 		return nil

@@ -6,6 +6,7 @@ package derived
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -53,8 +54,27 @@ func (s Store) WrapError(name string, cause error) error {
 	return fmt.Errorf("%w: object %s%s: %w", ErrStore, s.prefix, name, cause)
 }
 
-// ReadRange returns length bytes, which the caller must check against a hash that it trusts.
-func (s Store) ReadRange(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
+// ReadRange returns length bytes for which isValid is true, from either store.
+func (s Store) ReadRange(ctx context.Context, name string, offset, length int64, isValid func([]byte) bool) ([]byte, error) {
+	return objectstore.ReadAnyCopy(ctx, s.bucket, func(err error) bool { return errors.Is(err, ErrDamaged) }, func(ctx context.Context) ([]byte, error) {
+		data, err := s.readUnchecked(ctx, name, offset, length)
+		if err == nil && !isValid(data) {
+			return nil, s.WrapError(name, ErrDamaged)
+		}
+		return data, err
+	})
+}
+
+// ReadObject returns a listed object, if it has the hash in its name.
+func (s Store) ReadObject(ctx context.Context, object objectstore.Object) ([]byte, error) {
+	// The name ends with the SHA-256, or with its first half.
+	expected := object.Name[strings.LastIndexAny(object.Name, "-/")+1:]
+	return s.ReadRange(ctx, object.Name, 0, object.Size, func(data []byte) bool {
+		return len(expected) >= sha256.Size && strings.HasPrefix(fmt.Sprintf("%x", sha256.Sum256(data)), expected)
+	})
+}
+
+func (s Store) readUnchecked(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
 	if !s.IsConfigured() {
 		return nil, s.WrapError(name, errNotConfigured)
 	}
@@ -86,7 +106,7 @@ func (s Store) ListObjects(ctx context.Context, directory string) ([]objectstore
 	return objects, s.WrapError(directory, err)
 }
 
-// EnsureObject returns once it has read content from the named object. It uploads it only if necessary.
+// EnsureObject returns once it has read content from the named object in each store. It uploads it only if necessary.
 func (s Store) EnsureObject(ctx context.Context, name string, content []byte) error {
 	err := s.compareObject(ctx, name, content)
 	if !errors.Is(err, ErrDamaged) {
@@ -99,11 +119,10 @@ func (s Store) EnsureObject(ctx context.Context, name string, content []byte) er
 }
 
 func (s Store) compareObject(ctx context.Context, name string, expected []byte) error {
-	actual, err := s.ReadRange(ctx, name, 0, int64(len(expected)))
-	if err == nil && !bytes.Equal(actual, expected) {
-		return s.WrapError(name, ErrDamaged)
-	}
-	return err
+	return objectstore.CheckEachCopy(ctx, s.bucket, func(ctx context.Context) error {
+		_, err := s.ReadRange(ctx, name, 0, int64(len(expected)), func(actual []byte) bool { return bytes.Equal(actual, expected) })
+		return err
+	})
 }
 
 func (s Store) uploadObject(ctx context.Context, fullName string, content []byte) error {

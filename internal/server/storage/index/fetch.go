@@ -75,10 +75,7 @@ func (x *Index) SetStore(lifetime context.Context, store derived.Store) {
 // readObject returns a range of a part of source for which isValid is true. It records a missing or wrong part for Offload.
 func (x *Index) readObject(source run, partHash [16]byte, offset, size uint32, isValid func([]byte) bool) ([]byte, error) {
 	name := source.formatPartName(partHash)
-	data, err := x.store.ReadRange(x.lifetime, name, int64(offset), int64(size))
-	if err == nil && !isValid(data) {
-		err = x.store.WrapError(name, derived.ErrDamaged)
-	}
+	data, err := x.store.ReadRange(x.lifetime, name, int64(offset), int64(size), isValid)
 	if errors.Is(err, derived.ErrDamaged) {
 		x.damagedRuns.Store(source, nil)
 	}

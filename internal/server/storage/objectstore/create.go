@@ -18,7 +18,7 @@ func (d directory) Create(ctx context.Context, name string, content []byte) erro
 		}
 		return os.Remove(source)
 	}
-	_, err := runRequest(ctx, func() (any, error) { return nil, d.writeObjectFile(name, bytes.NewReader(content), link) })
+	_, err := runRequest(ctx, d.fileSlots, func() (any, error) { return nil, d.writeObjectFile(name, bytes.NewReader(content), link) })
 	return err
 }
 

@@ -16,7 +16,7 @@ func TestDerivedObjectsAreStoredAndRepaired(t *testing.T) {
 	objectstore.RunOnEachBucket(t, func(t *testing.T, bucket objectstore.Bucket) {
 		const shardPrefix, name = "shards/nl.rtm-0123456789abcdef/", "index/1-2/part"
 		ctx, store, fullName := t.Context(), derived.NewStore(bucket, "nl", shardPrefix), derived.Prefix+shardPrefix+name
-		if _, err := store.ReadRange(ctx, name, 0, 1); !errors.Is(err, derived.ErrStore) || errors.Is(err, derived.ErrDamaged) {
+		if _, err := store.ReadRange(ctx, name, 0, 1, func([]byte) bool { return true }); !errors.Is(err, derived.ErrStore) || errors.Is(err, derived.ErrDamaged) {
 			t.Fatalf("a read of an unmarked store returned %v, expected ErrStore without ErrDamaged", err)
 		}
 		testutil.RequireNoError(t, objectstore.Claim(ctx, bucket, "nl"))
@@ -27,11 +27,11 @@ func TestDerivedObjectsAreStoredAndRepaired(t *testing.T) {
 				if testutil.RequireNoError(t, bucket.Delete(ctx, fullName)); stored != nil {
 					testutil.RequireNoError(t, bucket.PutMarker(ctx, fullName, stored))
 				}
-				if _, err := store.ReadRange(ctx, name, size-100, 100); damage != "wrong" && !errors.Is(err, derived.ErrDamaged) {
+				if _, err := store.ReadRange(ctx, name, size-100, 100, func([]byte) bool { return true }); damage != "wrong" && !errors.Is(err, derived.ErrDamaged) {
 					t.Fatalf("a read of a %s object of %d bytes returned %v, expected ErrDamaged", damage, size, err)
 				}
 				testutil.RequireNoError(t, store.EnsureObject(ctx, name, content))
-				if !bytes.Equal(testutil.Must(store.ReadRange(ctx, name, 1, size-1)), content[1:]) {
+				if !bytes.Equal(testutil.Must(store.ReadRange(ctx, name, 1, size-1, func([]byte) bool { return true })), content[1:]) {
 					t.Fatalf("a %s object of %d bytes was not replaced", damage, size)
 				}
 			}

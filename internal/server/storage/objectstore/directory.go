@@ -21,13 +21,32 @@ import (
 const partialSuffix = ".partial"
 
 // directory is a Bucket at a path. It syncs every change, since an object may become the only copy.
-type directory string
+type directory struct {
+	path string
+	// fileSlots bounds the threads that a hanging network file system can block. No holder waits for anything else.
+	fileSlots *semaphore.Weighted
+}
 
-// fileSlots bounds the threads that a hanging network file system can block.
-var fileSlots = semaphore.NewWeighted(64)
+const fileSlotCount = 64
+
+func newDirectory(path string) directory {
+	return directory{path, semaphore.NewWeighted(fileSlotCount)}
+}
+
+// slotReleasingReader gives up its caller's slot during each read, because the producer of an upload makes requests too.
+type slotReleasingReader struct {
+	io.Reader
+	fileSlots *semaphore.Weighted
+}
+
+func (r slotReleasingReader) Read(buffer []byte) (int, error) {
+	r.fileSlots.Release(1)
+	defer r.fileSlots.Acquire(context.Background(), 1) //nolint:errcheck // That context never ends.
+	return r.Reader.Read(buffer)
+}
 
 // runInterruptibly returns when ctx ends even if operation is blocked in the file system.
-func runInterruptibly[Result any](ctx context.Context, operation func() (Result, error)) (zero Result, _ error) {
+func runInterruptibly[Result any](ctx context.Context, fileSlots *semaphore.Weighted, operation func() (Result, error)) (zero Result, _ error) {
 	if err := fileSlots.Acquire(ctx, 1); err != nil {
 		return zero, err
 	}
@@ -47,25 +66,27 @@ func runInterruptibly[Result any](ctx context.Context, operation func() (Result,
 	}
 }
 
-func runRequest[Result any](ctx context.Context, operation func() (Result, error)) (Result, error) {
+func runRequest[Result any](ctx context.Context, fileSlots *semaphore.Weighted, operation func() (Result, error)) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return runInterruptibly(ctx, operation)
+	return runInterruptibly(ctx, fileSlots, operation)
 }
 
 func (d directory) getPath(name string) string {
-	return filepath.Join(string(d), filepath.FromSlash(name))
+	return filepath.Join(d.path, filepath.FromSlash(name))
 }
 
 func (d directory) Put(ctx context.Context, name string, write func(io.Writer) error) error {
 	return runPipe(write, func(content io.Reader) error {
-		_, err := runInterruptibly(ctx, func() (any, error) { return nil, d.writeObjectFile(name, content, os.Rename) })
+		_, err := runInterruptibly(ctx, d.fileSlots, func() (any, error) {
+			return nil, d.writeObjectFile(name, slotReleasingReader{content, d.fileSlots}, os.Rename)
+		})
 		return err
 	})
 }
 
 func (d directory) PutMarker(ctx context.Context, name string, content []byte) error {
-	_, err := runRequest(ctx, func() (any, error) { return nil, d.writeObjectFile(name, bytes.NewReader(content), os.Rename) })
+	_, err := runRequest(ctx, d.fileSlots, func() (any, error) { return nil, d.writeObjectFile(name, bytes.NewReader(content), os.Rename) })
 	return err
 }
 
@@ -93,7 +114,7 @@ func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
 
 func (d directory) writeObjectFile(name string, content io.Reader, moveFile func(source, target string) error) error {
 	// Only Claim creates the store. It may have been unmounted since the caller's CheckCountry.
-	if _, err := os.Stat(string(d)); err != nil && !strings.HasPrefix(name, countryPrefix) {
+	if _, err := os.Stat(d.path); err != nil && !strings.HasPrefix(name, countryPrefix) {
 		return err
 	}
 	path := d.getPath(name)
@@ -119,7 +140,7 @@ func (d directory) writeObjectFile(name string, content io.Reader, moveFile func
 }
 
 func (d directory) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return runRequest(ctx, func() ([]byte, error) {
+	return runRequest(ctx, d.fileSlots, func() ([]byte, error) {
 		file, err := os.Open(d.getPath(name))
 		if err != nil {
 			return nil, err
@@ -134,8 +155,8 @@ func (d directory) ReadRange(ctx context.Context, name string, offset, length in
 }
 
 func (d directory) listFiles(ctx context.Context, prefix string) ([]Object, error) {
-	return runInterruptibly(ctx, func() (files []Object, _ error) {
-		err := fs.WalkDir(os.DirFS(string(d)), path.Dir(prefix), func(name string, file fs.DirEntry, err error) error {
+	return runInterruptibly(ctx, d.fileSlots, func() (files []Object, _ error) {
+		err := fs.WalkDir(os.DirFS(d.path), path.Dir(prefix), func(name string, file fs.DirEntry, err error) error {
 			if err == nil && file.IsDir() && name != path.Dir(prefix) && !strings.HasPrefix(name+"/", prefix) {
 				return fs.SkipDir
 			}
@@ -162,7 +183,7 @@ func (d directory) List(ctx context.Context, prefix string) ([]Object, error) {
 }
 
 func (d directory) Delete(ctx context.Context, name string) error {
-	_, err := runRequest(ctx, func() (any, error) {
+	_, err := runRequest(ctx, d.fileSlots, func() (any, error) {
 		if err := os.Remove(d.getPath(name)); err != nil {
 			return nil, err
 		}

@@ -34,6 +34,38 @@ func IsMirror(bucket Bucket) bool {
 	return isMirror
 }
 
+// ListStores returns each store of bucket by itself, with the guards of bucket, which may be nil.
+func ListStores(bucket Bucket) []Bucket {
+	switch bucket := bucket.(type) {
+	case guardedBucket:
+		stores := ListStores(bucket.Bucket)
+		for index, store := range stores {
+			stores[index] = GuardWrites(store, bucket.check)
+		}
+		return stores
+	case nil:
+		return nil
+	case *mirror:
+		return slices.Clone(bucket.stores[:])
+	}
+	return []Bucket{bucket}
+}
+
+// RunOnEachStore calls run concurrently for each element of ListStores. Of two stores, an error names the setting of its own.
+func RunOnEachStore(bucket Bucket, run func(index int, store Bucket) error) error {
+	stores := ListStores(bucket)
+	if len(stores) == 1 {
+		return run(0, bucket)
+	}
+	failures := make([]error, len(stores))
+	var calls sync.WaitGroup
+	for index, store := range stores {
+		calls.Go(func() { failures[index] = WrapStoreError(index, run(index, store)) })
+	}
+	calls.Wait()
+	return errors.Join(failures...)
+}
+
 // storeIndexKey selects the only store from which a mirror reads.
 type storeIndexKey struct{}
 
@@ -58,43 +90,23 @@ func ReadAnyCopy[Result any](ctx context.Context, bucket Bucket, isDamage func(e
 	return result, err
 }
 
-func wrapStoreError(index int, err error) error {
+// SettingNames are the settings of a node for the elements of ListStores.
+var SettingNames = [...]string{"object_store", "second_object_store"}
+
+// WrapStoreError adds the setting of the store with index in ListStores to err, unless that is nil.
+func WrapStoreError(index int, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", [...]string{"object_store", "second_object_store"}[index], err)
-}
-
-func (m *mirror) runOnBoth(run func(index int, store Bucket) error) error {
-	var failures [2]error
-	var calls sync.WaitGroup
-	for index, store := range m.stores {
-		calls.Go(func() { failures[index] = wrapStoreError(index, run(index, store)) })
-	}
-	calls.Wait()
-	return errors.Join(failures[:]...)
-}
-
-// checkMarkers keeps uploads out of an empty mount point. CheckCountry sees the markers of both stores together.
-func (m *mirror) checkMarkers(ctx context.Context) error {
-	return m.runOnBoth(func(_ int, store Bucket) error {
-		markers, err := store.List(ctx, countryPrefix)
-		if err == nil && len(markers) == 0 {
-			return fmt.Errorf("%w; check its address and that it is mounted, or create the other store's empty object under %s if it is new", ErrUnclaimed, countryPrefix)
-		}
-		return err
-	})
+	return fmt.Errorf("%s: %w", SettingNames[index], err)
 }
 
 // Put calls write once both uploads can be aborted.
 func (m *mirror) Put(ctx context.Context, name string, write func(io.Writer) error) error {
-	if err := m.checkMarkers(ctx); err != nil {
-		return err
-	}
 	var secondErr error
 	err := m.stores[0].Put(ctx, name, func(first io.Writer) error {
 		secondErr = m.stores[1].Put(ctx, name, func(second io.Writer) error { return write(io.MultiWriter(first, second)) })
-		return wrapStoreError(1, secondErr)
+		return WrapStoreError(1, secondErr)
 	})
 	if errors.Is(secondErr, ErrUploadAborted) {
 		return secondErr
@@ -103,27 +115,13 @@ func (m *mirror) Put(ctx context.Context, name string, write func(io.Writer) err
 }
 
 func (m *mirror) PutMarker(ctx context.Context, name string, content []byte) error {
-	if err := m.checkMarkers(ctx); err != nil {
-		return err
-	}
-	return m.runOnBoth(func(_ int, store Bucket) error { return store.PutMarker(ctx, name, content) })
+	return RunOnEachStore(m, func(_ int, store Bucket) error { return store.PutMarker(ctx, name, content) })
 }
 
 // Create lets the first store decide between concurrent calls.
-func (m *mirror) Create(ctx context.Context, name string, content []byte) error {
-	err := m.checkMarkers(ctx)
+func (m *mirror) Create(ctx context.Context, name string, content []byte) (err error) {
 	for index := 0; index < len(m.stores) && err == nil; index++ {
-		err = wrapStoreError(index, m.stores[index].Create(ctx, name, content))
-	}
-	return err
-}
-
-func (m *mirror) createWhereMissing(ctx context.Context, name string, content []byte) error {
-	err := m.checkMarkers(ctx)
-	for index := 0; index < len(m.stores) && err == nil; index++ {
-		if createErr := m.stores[index].Create(ctx, name, content); !errors.Is(createErr, fs.ErrExist) {
-			err = wrapStoreError(index, createErr)
-		}
+		err = WrapStoreError(index, m.stores[index].Create(ctx, name, content))
 	}
 	return err
 }
@@ -131,7 +129,7 @@ func (m *mirror) createWhereMissing(ctx context.Context, name string, content []
 func (m *mirror) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	read := func(index int) ([]byte, error) {
 		data, err := m.stores[index].ReadRange(ctx, name, offset, length)
-		return data, wrapStoreError(index, err)
+		return data, WrapStoreError(index, err)
 	}
 	if index, isSelected := ctx.Value(storeIndexKey{}).(int); isSelected {
 		return read(index)
@@ -153,28 +151,29 @@ func (m *mirror) ReadRange(ctx context.Context, name string, offset, length int6
 func (m *mirror) List(ctx context.Context, prefix string) ([]Object, error) {
 	if index, isSelected := ctx.Value(storeIndexKey{}).(int); isSelected {
 		objects, err := m.stores[index].List(ctx, prefix)
-		return objects, wrapStoreError(index, err)
+		return objects, WrapStoreError(index, err)
 	}
 	var listings [2][]Object
-	err := m.runOnBoth(func(index int, store Bucket) (err error) {
+	err := RunOnEachStore(m, func(index int, store Bucket) (err error) {
 		listings[index], err = store.List(ctx, prefix)
 		return err
 	})
-	union := map[string]Object{}
+	// Either of two sizes may be the intact one, so the object is listed with each.
+	union := map[Object]Object{}
 	for _, object := range slices.Concat(listings[:]...) {
-		other, isInBoth := union[object.Name]
-		union[object.Name] = Object{Name: object.Name, Size: max(object.Size, other.Size), LacksCopy: !isInBoth || other.Size != object.Size}
+		_, isInBoth := union[object]
+		union[object] = Object{Name: object.Name, Size: object.Size, LacksCopy: !isInBoth}
 	}
-	return slices.SortedFunc(maps.Values(union), func(a, b Object) int { return cmp.Compare(a.Name, b.Name) }), err
+	return slices.SortedFunc(maps.Values(union), func(a, b Object) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Size, a.Size)) }), err
 }
 
 func (m *mirror) Delete(ctx context.Context, name string) error {
-	return m.runOnBoth(func(_ int, store Bucket) error { return store.Delete(ctx, name) })
+	return RunOnEachStore(m, func(_ int, store Bucket) error { return store.Delete(ctx, name) })
 }
 
 func (m *mirror) ListUploads(ctx context.Context, prefix string) ([]string, error) {
 	var names [2][]string
-	err := m.runOnBoth(func(index int, store Bucket) (err error) {
+	err := RunOnEachStore(m, func(index int, store Bucket) (err error) {
 		names[index], err = store.ListUploads(ctx, prefix)
 		return err
 	})
@@ -182,13 +181,9 @@ func (m *mirror) ListUploads(ctx context.Context, prefix string) ([]string, erro
 }
 
 func (m *mirror) AbortUploads(ctx context.Context, prefix string) error {
-	return m.runOnBoth(func(_ int, store Bucket) error { return store.AbortUploads(ctx, prefix) })
+	return RunOnEachStore(m, func(_ int, store Bucket) error { return store.AbortUploads(ctx, prefix) })
 }
 
-// CheckDeletion also fails for a store that is not mounted, whose objects no deletion would reach.
 func (m *mirror) CheckDeletion(ctx context.Context) error {
-	if err := m.checkMarkers(ctx); err != nil {
-		return err
-	}
-	return m.runOnBoth(func(_ int, store Bucket) error { return store.CheckDeletion(ctx) })
+	return RunOnEachStore(m, func(_ int, store Bucket) error { return store.CheckDeletion(ctx) })
 }

@@ -3,11 +3,17 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -55,5 +61,41 @@ func TestProfileSelectsItsKeyInPlaceOfTheEnvironment(t *testing.T) {
 	}
 	if _, err := (&requiredKey{profile: "missing"}).Retrieve(); !errors.Is(err, ErrNoKey) {
 		t.Fatalf("a missing profile returned %v", err)
+	}
+}
+
+// Each producer waits until all have started, and then makes a request, as the upload of a segment does.
+func TestUploadsBeyondTheFileSlotsFinish(t *testing.T) {
+	for name, bucket := range map[string]Bucket{"one store": openClaimedDirectory(t), "two stores": NewMirror(openClaimedDirectory(t), openClaimedDirectory(t))} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var startedCount atomic.Int64
+			allStarted := make(chan struct{})
+			var uploads errgroup.Group
+			for index := range fileSlotCount {
+				uploads.Go(func() error {
+					return bucket.Put(ctx, fmt.Sprint("a/", index), func(io.Writer) error {
+						if startedCount.Add(1) == fileSlotCount {
+							close(allStarted)
+						}
+						select {
+						case <-allStarted:
+						case <-ctx.Done():
+						}
+						return CheckCountry(ctx, bucket, "nl")
+					})
+				})
+			}
+			testutil.RequireNoError(t, uploads.Wait())
+		})
+	}
+}
+
+func TestMirrorListsEachSizeOfAnObject(t *testing.T) {
+	first, second := openClaimedDirectory(t), openClaimedDirectory(t)
+	testutil.RequireNoError(t, errors.Join(first.PutMarker(t.Context(), "a/object", []byte("1")), second.PutMarker(t.Context(), "a/object", []byte("12"))))
+	if listed := testutil.Must(NewMirror(first, second).List(t.Context(), "a/")); !slices.Equal(listed, []Object{{"a/object", 2, true}, {"a/object", 1, true}}) {
+		t.Fatalf("the listing is %v, expected the sizes 2 and 1", listed)
 	}
 }

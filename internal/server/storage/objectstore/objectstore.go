@@ -50,7 +50,7 @@ type Bucket interface {
 type Object struct {
 	Name string
 	Size int64
-	// LacksCopy means that one store of a mirror lacks the object, or has another size.
+	// LacksCopy means that one store of a mirror lacks the object with this size. A listing has it once for each size.
 	LacksCopy bool
 }
 
@@ -72,7 +72,7 @@ func Open(address string) (Bucket, error) {
 	case parsed.Scheme == "s3":
 		return openS3(parsed)
 	case parsed.Scheme == "file" && parsed.Host == "" && parsed.RawQuery == "" && filepath.IsAbs(parsed.Path):
-		return directory(filepath.Clean(parsed.Path)), nil
+		return newDirectory(filepath.Clean(parsed.Path)), nil
 	}
 	return nil, fmt.Errorf("%q is neither file:///ABSOLUTE/PATH nor s3://BUCKET/PREFIX", address)
 }
@@ -102,8 +102,16 @@ const countryPrefix = "country/"
 // ErrUnclaimed means that a bucket has no marker of a country.
 var ErrUnclaimed = errors.New("it has no marker of a country")
 
-// CheckCountry fails unless Claim has marked bucket for country, and for no other.
+// CheckCountry fails unless Claim has marked each store of bucket for country, and for no other. Within
+// CheckEachCopy or ReadAnyCopy, it checks only the selected store.
 func CheckCountry(ctx context.Context, bucket Bucket, country string) error {
+	if ctx.Value(storeIndexKey{}) != nil {
+		return checkMarkers(ctx, bucket, country)
+	}
+	return RunOnEachStore(bucket, func(_ int, store Bucket) error { return checkMarkers(ctx, store, country) })
+}
+
+func checkMarkers(ctx context.Context, bucket Bucket, country string) error {
 	markers, err := bucket.List(ctx, countryPrefix)
 	for _, marker := range markers {
 		if marker.Name != countryPrefix+country {

@@ -1,9 +1,13 @@
 package objectstore
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"os"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -25,9 +29,29 @@ func FuzzAnyOwnerRecordCanBeSucceeded(f *testing.F) {
 		f.Add([]byte(content))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		bucket, successor := directory(t.TempDir()), Owner{Epoch: 2}
+		bucket, successor := newDirectory(t.TempDir()), Owner{Epoch: 2}
 		testutil.RequireNoError(t, bucket.Create(t.Context(), getOwnerName("scope", 1), content))
 		observed := testutil.Must(ReadOwnership(t.Context(), bucket, "scope"))
 		testutil.RequireNoError(t, testutil.Must(observed.TransferTo(t.Context(), bucket, successor)).RequireOwner(successor))
 	})
+}
+
+func TestNoFlippedBitOfAnOwnerRecordNamesAnotherOwner(t *testing.T) {
+	bucket, owner := newDirectory(t.TempDir()), Owner{ShardID: entry.Hash{1}, FeatureLevel: 2, UpgradeHash: entry.Hash{2}}
+	testutil.Must(Ownership{scope: "scope"}.TransferTo(t.Context(), bucket, owner))
+	path := bucket.getPath(getOwnerName("scope", 1))
+	content := testutil.Must(os.ReadFile(path))
+	// Earlier releases decode only the members of Owner.
+	var decoded Owner
+	if testutil.RequireNoError(t, json.Unmarshal(content, &decoded)); decoded != owner {
+		t.Fatalf("the record %s decodes to %+v", content, decoded)
+	}
+	for bit := range 8 * len(content) {
+		flipped := bytes.Clone(content)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		testutil.RequireNoError(t, os.WriteFile(path, flipped, 0o600))
+		if err := testutil.Must(ReadOwnership(t.Context(), bucket, "scope")).RequireOwner(owner); err != nil && !errors.Is(err, ErrOwnerDamaged) {
+			t.Fatalf("the record %s gives %v, expected ErrOwnerDamaged", flipped, err)
+		}
+	}
 }

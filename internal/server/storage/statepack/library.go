@@ -12,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/derived"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
 const (
@@ -263,7 +264,7 @@ func (l *Library) FetchState(ctx context.Context, position uint64, stateHash ent
 		if state != nil || !listed.Covers(position) {
 			continue
 		}
-		data, err := l.store.ReadRange(ctx, listed.name, 0, listed.size)
+		data, err := l.store.ReadObject(ctx, objectstore.Object{Name: listed.name, Size: listed.size})
 		if err != nil && !errors.Is(err, derived.ErrDamaged) {
 			return nil, err
 		}

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+func TestRecordsReachOneStoreWhileTheOtherHangs(t *testing.T) {
+	runWithShard(t, func(t *testing.T, s *testShard) {
+		hanging, working := NewMemoryBucket().(*memoryBucket), NewMemoryBucket().(*memoryBucket)
+		hanging.latency.Store(int64(24 * time.Hour))
+		config := s.uploaders[0].config
+		config.Bucket, s.observer = objectstore.NewMirror(hanging, working), working
+		group := NewUploaderGroup(config, func(context.Context, objectstore.Bucket) error { return nil })
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		tasks.Go(func() { group.Run(ctx) })
+		for range 3 {
+			position := s.appendEvent("key", "")
+			time.Sleep(10 * time.Second)
+			s.requireStoredThrough(position)
+		}
+		if statuses := group.ListStatuses(); statuses[0].Age < 20*time.Second || statuses[1].Age > 0 {
+			t.Fatalf("the statuses are %+v, expected an age only for the first store", statuses)
+		}
+	})
+}
+
+func TestNewRecordsAreStoredWhileEveryReplicaRewritesTheTail(t *testing.T) {
+	runWithShard(t, func(t *testing.T, s *testShard) {
+		for i, uploader := range s.uploaders {
+			testutil.RequireNoError(t, uploader.maintenanceSlot.Acquire(t.Context(), 1))
+			testutil.RequireNoError(t, uploader.uploadSlot.Acquire(t.Context(), 1))
+			uploader.fullChunkBytes = 1
+			uploader.uploadSlot.Release(1)
+			uploader.maintenanceSlot.Release(1)
+			s.buckets[i].latency.Store(int64(300 * time.Millisecond))
+		}
+		for range 25 {
+			s.appendEvent("erased", erasedPayload)
+		}
+		time.Sleep(time.Minute)
+		s.history.Admin.EraseKey("erased")
+		tombstonePosition, startTime := s.commitRecords(), time.Now()
+		var erasures sync.WaitGroup
+		for _, uploader := range s.uploaders {
+			erasures.Go(func() {
+				if err := uploader.EraseThrough(t.Context(), tombstonePosition); err != nil || time.Since(startTime) < 20*time.Second {
+					t.Errorf("the erasure returned %v after %s, expected it to take 20 s", err, time.Since(startTime))
+				}
+			})
+		}
+		for range 3 {
+			position := s.appendEvent("key", "")
+			if time.Sleep(10 * time.Second); findContiguousEnd(s.listChunks(), 0) < position {
+				t.Errorf("the store lacks position %d after 10 s", position)
+			}
+		}
+		if erasures.Wait(); s.hasErasedPayload() {
+			t.Fatal("a chunk holds the erased payload")
+		}
+	})
+}
