@@ -1,48 +1,79 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 )
 
-// eraseUpToHead erases each event of the whole-key target up to the confirmed head. That needs no condition, since it covers
-// no later hold or packing. It returns refusal, and erases nothing, if the key has a packing or an open hold, or no event with content.
-func (c *Client) eraseUpToHead(ctx context.Context, shard entry.ShardName, target entry.Target, refusal Result) Result {
-	targets, err := c.listBoundedTargets(ctx, shard, target)
+// eraseUpToHead erases each event of the whole-key target up to the confirmed head. That covers no later hold or packing, so a condition
+// need watch only the key's containers. It returns refusal, and erases nothing, if the key has an open hold or no event with content.
+func (r *tombstoneRetrier) eraseUpToHead(ctx context.Context, wholeKey entry.Target, refusal TombstoneResult) TombstoneResult {
+	packings, others, err := r.client.listBoundedTargets(ctx, r.shard, wholeKey)
 	if err != nil {
-		return newFailedResult(entry.AsError(err), false)
-	} else if len(targets) == 0 {
+		return TombstoneResult{Result: newFailedResult(entry.AsError(err), false)}
+	} else if len(packings)+len(others) == 0 {
 		return refusal
 	}
+	r.check.cancelTarget(r.shard, wholeKey)
 	var parts []TombstoneResult
-	for _, result := range c.AppendEntries(ctx, shard, entry.NewTombstones(targets)...) {
+	var checkErr error
+	// The latest packings go last, so that the key is in no former container meanwhile.
+	for targets := range slices.Chunk(packings, entry.MaxTargets) {
+		tombstone := &entry.Tombstone{Targets: targets}
+		err := r.planCondition(tombstone)
+		if condition := tombstone.Condition; condition != nil {
+			tombstone.Condition = &entry.ErasureCondition{Position: condition.Position, WatchedKeyHashes: slices.DeleteFunc(condition.WatchedKeyHashes, func(watched entry.KeyHash) bool { return watched == wholeKey.KeyHash })}
+			if len(tombstone.Condition.WatchedKeyHashes) == 0 {
+				tombstone.Condition = nil
+			}
+		}
+		// No condition covers the key's own later events, such as the error declaration of an unpacking.
+		result := r.sendAndCheck(ctx, tombstone, r.check.listUncoveredTargets(r.shard, &entry.Tombstone{Targets: targets}), err)
+		if result.Outcome != Saved {
+			result.CheckErr = checkErr
+			return result
+		}
+		parts, checkErr = append(parts, result), cmp.Or(checkErr, result.CheckErr)
+	}
+	for _, result := range r.client.AppendEntries(ctx, r.shard, entry.NewTombstones(others)...) {
 		parts = append(parts, TombstoneResult{Result: result})
 	}
-	return mergeTombstoneParts(parts)
+	return TombstoneResult{Result: mergeTombstoneParts(parts), CheckErr: checkErr}
 }
 
-// listBoundedTargets returns the targets of eraseUpToHead, or nil.
-func (c *Client) listBoundedTargets(ctx context.Context, shard entry.ShardName, wholeKey entry.Target) (targets []entry.Target, _ error) {
-	head, err := c.GetConfirmedHead(ctx, shard, 0)
-	if err != nil {
-		return nil, err
-	}
-	history := &holdHistory{}
-	histories := map[entry.KeyHash]*holdHistory{wholeKey.KeyHash: history}
-	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{wholeKey.KeyHash}, To: head.Size}) {
+// listBoundedTargets returns the targets of eraseUpToHead that can change holds, and the others.
+func (c *Client) listBoundedTargets(ctx context.Context, shard entry.ShardName, wholeKey entry.Target) (packings, others []entry.Target, _ error) {
+	row := &historyRow{History: rules.History{Shard: shard, KeyHash: wholeKey.KeyHash}}
+	var targets []entry.Target
+	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{wholeKey.KeyHash}}) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		applyHoldRecord(histories, shard, &record)
+		applyHoldRecord(&record, 0, func(keyHash entry.KeyHash) *historyRow {
+			if keyHash != wholeKey.KeyHash {
+				return nil
+			}
+			return row
+		})
 		for index := range record.Entry.Events {
 			if event := &record.Entry.Events[index]; event.KeyHash == wholeKey.KeyHash && !event.IsStub() {
 				targets = append(targets, entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index})
 			}
 		}
 	}
-	if len(history.holds)+len(history.packings)+len(history.declarations) != 0 {
-		return nil, nil
+	if row.HasOpenHold() {
+		return nil, nil, nil
 	}
-	return targets, nil
+	for _, target := range targets {
+		if row.MayChangeHolds(target) {
+			packings = append(packings, target)
+		} else {
+			others = append(others, target)
+		}
+	}
+	return packings, others, nil
 }

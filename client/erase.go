@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ const AllHolds = "all"
 // maxListedHolds limits the holds in an error message.
 const maxListedHolds = 10
 
-// RemovableHolds names the customs holds that an erasure may remove, each by the event type that opens it,
+// RemovableHolds names the customs holds that an erasure may take from a key or add to one, each by the event type that opens it,
 // such as "customs_hold.vet".
 type RemovableHolds []string
 
@@ -30,49 +31,64 @@ func (r RemovableHolds) ValidateTypes() error {
 	return nil
 }
 
-// CheckHolds fails with entry.CodeUnsafeChange unless r covers the results of FindErasedHolds.
-// If that search has failed, only AllHolds covers them.
+func (r RemovableHolds) hasAll() bool { return slices.Contains(r, AllHolds) }
+
+// CheckHolds fails with entry.CodeUnsafeChange unless r covers holds.
+// If the search for them has failed, only AllHolds covers them.
 func (r RemovableHolds) CheckHolds(holds []ErasedHold, searchErr error) error {
-	if slices.Contains(r, AllHolds) {
+	if r.hasAll() {
 		return nil
 	}
 	if searchErr != nil {
 		cause := entry.AsError(searchErr)
 		return entry.Errorf(cause.Code, "the erasure may remove a customs hold, because the keys' histories were not read: %s", cause.Message)
 	}
-	holds = slices.DeleteFunc(slices.Clone(holds), func(hold ErasedHold) bool {
+	if holds = r.listUnnamedHolds(holds); len(holds) == 0 {
+		return nil
+	}
+	return entry.Errorf(entry.CodeUnsafeChange, "the erasure would %s", describeChanges(holds))
+}
+
+func (r RemovableHolds) listUnnamedHolds(holds []ErasedHold) []ErasedHold {
+	return slices.DeleteFunc(slices.Clone(holds), func(hold ErasedHold) bool {
 		return slices.ContainsFunc(r, func(eventType string) bool {
 			name, change := holdtype.ParseType(eventType)
 			return change == holdtype.Opened && name == hold.Name
 		})
 	})
-	if len(holds) == 0 {
-		return nil
-	}
-	var descriptions []string
-	for _, hold := range holds[:min(len(holds), maxListedHolds)] {
-		descriptions = append(descriptions, hold.String())
-	}
-	if len(holds) > maxListedHolds {
-		descriptions = append(descriptions, fmt.Sprintf("and %d more", len(holds)-maxListedHolds))
-	}
-	return entry.Errorf(entry.CodeUnsafeChange, "the erasure would remove %s", strings.Join(descriptions, ", "))
 }
 
-// Erase appends the entries of PlanErasure for the results of epcis.ListSpellings. The error is that of the first planning.
-// It plans a tombstone again if its condition fails, and refuses it with entry.CodeUnsafeChange if a hold was opened meanwhile.
+func describeChanges(holds []ErasedHold) string {
+	var descriptions []string
+	for _, hold := range holds[:min(len(holds), maxListedHolds)] {
+		descriptions = append(descriptions, hold.DescribeChange())
+	}
+	if len(holds) > maxListedHolds {
+		descriptions = append(descriptions, fmt.Sprintf("and change %d more", len(holds)-maxListedHolds))
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+// Erase is PlanErasureRequest and AppendErasure for every spelling of keys in shard. It returns one result for each planned tombstone.
 // A tombstone that AppendTombstones bisects is Saved only if all its parts are; otherwise some of its keys may be erased.
-func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]Result, error) {
-	entries, err := c.PlanErasure(ctx, shard, listSpellings(keys...)...)
+//
+// An error without results means that nothing was erased. With results, it is an ErasurePlan.SpellingErr or a TombstoneResult.CheckErr.
+func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) (results []Result, _ error) {
+	request := ErasureRequest{Shards: []entry.ShardName{shard}, CoversUnmatchedKeys: true}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, string(key))
+	}
+	plans, err := c.PlanErasureRequest(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	planAgain := func(targets []entry.Target) ([]entry.Entry, error) { return c.planTombstones(ctx, shard, nil, targets) }
-	results := make([]Result, len(entries))
-	for index, parts := range c.appendTombstoneParts(ctx, shard, entries, planAgain) {
-		results[index] = mergeTombstoneParts(parts)
+	for _, parts := range c.appendPlan(ctx, &plans[0]) {
+		results = append(results, mergeTombstoneParts(parts))
+		for _, part := range parts {
+			err = cmp.Or(err, part.CheckErr)
+		}
 	}
-	return results, nil
+	return results, cmp.Or(err, plans[0].SpellingErr)
 }
 
 // mergeTombstoneParts returns the first result that is not Saved, or else the last, which has the highest position.
@@ -83,12 +99,11 @@ func mergeTombstoneParts(parts []TombstoneResult) Result {
 	return parts[len(parts)-1].Result
 }
 
-// PlanErasure returns the tombstones that erase every earlier event of keys, for AppendEntries or
-// Prepare. Tombstone i covers the entry.MaxTargets keys from index i*entry.MaxTargets.
-// Each key is taken as it is spelled, so pass the results of epcis.ListSpellings.
+// PlanErasure returns the tombstones that erase every earlier event of keys in shard, in their order, for AppendEntries or Prepare.
+// It covers no other spelling, and not the events that a port has in its country's shard. PlanErasureRequest does.
 //
-// It fails with entry.CodeUnsafeChange if a key or its container has an open customs hold. That check needs the read permission.
-// A tombstone is refused with entry.CodeConditionFailed if one of those gets an event after the check. A proposal's file omits that condition.
+// It fails with entry.CodeUnsafeChange if that would change the open customs holds of a key. That check needs the read permission.
+// A tombstone is refused with entry.CodeConditionFailed if a key or its container gets an event in shard after the check. A proposal's file omits that condition.
 func (c *Client) PlanErasure(ctx context.Context, shard entry.ShardName, keys ...[]byte) ([]entry.Entry, error) {
 	return c.PlanErasureWithHolds(ctx, shard, nil, keys...)
 }
@@ -107,7 +122,7 @@ func (c *Client) PlanErasureWithHolds(ctx context.Context, shard entry.ShardName
 }
 
 // PlanEventErasure returns the tombstone that erases the event at (position, index). It needs the read permission.
-// It fails with entry.CodeUnsafeChange if the event packs its key into a container with an open hold that removable lacks.
+// It fails with entry.CodeUnsafeChange if that would change the open holds of a key, unless removable names them.
 func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, position uint64, index int, removable ...string) ([]entry.Entry, error) {
 	head, isConfirmed, err := c.GetHead(ctx, shard, 0)
 	if err == nil && !isConfirmed && position > head.Size {
@@ -138,12 +153,8 @@ func (c *Client) planTombstones(ctx context.Context, shard entry.ShardName, remo
 	if err := removable.ValidateTypes(); err != nil {
 		return nil, err
 	}
-	if slices.Contains(removable, AllHolds) {
+	if removable.hasAll() {
 		return entry.NewTombstones(targets), nil
 	}
-	report, searchErr := c.FindErasedHolds(ctx, shard, targets, 0)
-	if err := removable.CheckHolds(report.Holds, searchErr); err != nil {
-		return nil, err
-	}
-	return report.NewTombstones(targets)
+	return c.newHoldCheck([]entry.ShardName{shard}, removable).planTombstones(ctx, shard, targets)
 }

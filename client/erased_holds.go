@@ -5,29 +5,33 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
-	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-// ErasedHold is an open customs hold that a key no longer has after an erasure.
+// ErasedHold is an open customs hold that an erasure takes from a key, or adds to one.
 type ErasedHold struct {
-	// Target is the part of the erasure that removes the hold.
-	Target entry.Target
+	// Target, in TargetShard, is a part of the erasure that changes the hold.
+	Target      entry.Target
+	TargetShard entry.ShardName
 	// Name is "" for the unnamed hold.
 	Name string
-	// IsInherited reports that Key is a container of the erased key, and keeps the hold itself.
+	// IsInherited reports that Key is a container of the key that the change is for, and keeps the hold itself.
 	IsInherited bool
+	// IsAdded reports that the key has the hold only after the erasure, such as that of its unpacking.
+	IsAdded bool
 	// The other fields describe the event that opened the hold. Key is empty if all its events are erased.
 	Key      string
 	Shard    entry.ShardName
 	Position uint64
 	Time     time.Time
+	// isOfContents reports that the erasure can change which contents have the hold.
+	isOfContents bool
 }
 
 // String describes the hold for people.
@@ -39,294 +43,196 @@ func (h ErasedHold) String() string {
 	return fmt.Sprintf("the open hold %q of %s %q (position %d of %s)", holdtype.FormatType(h.Name), owner, h.Key, h.Position, h.Shard)
 }
 
-// holdHistory is what one stored key's events in one shard say about its holds and containers.
-type holdHistory struct {
-	key   string
-	holds []ErasedHold
-	// lastChanges has the position * entry.MaxEvents + index of the latest opening and release of each hold.
-	lastChanges map[holdChange]uint64
-	// packings also has the unpackings, of the key as a child and as a parent.
-	packings []packingEvent
-	// erasurePosition is that of the latest tombstone for the whole key.
-	erasurePosition uint64
-	// declarations are the error declarations, each of which may withdraw any of packings.
-	declarations []packingEvent
+// DescribeChange says what the erasure does to the hold. It begins with a verb in the infinitive.
+func (h ErasedHold) DescribeChange() string {
+	switch {
+	case h.IsAdded:
+		return fmt.Sprintf("put a key under %s", h)
+	case h.isOfContents:
+		return fmt.Sprintf("change which contents have %s", h)
+	}
+	return fmt.Sprintf("remove %s", h)
 }
 
-type holdChange struct {
-	name      string
-	isRelease bool
+// holdCheck finds the holds that one erasure changes, by the rules of the custody view. It keeps the histories that it has read, so a
+// later call reads only new records, and still compares with the state before any tombstone of the erasure. It is safe for concurrent use.
+type holdCheck struct {
+	client    *Client
+	removable RemovableHolds
+	// namedShards are those that the erasure names.
+	namedShards []entry.ShardName
+
+	// mutex guards the other fields.
+	mutex sync.Mutex
+	// coveredShards has each shard that a query merges with one of namedShards. It is nil until a target can change a hold.
+	coveredShards []entry.ShardName
+	predecessors  map[entry.ShardName]entry.ShardName
+	// supportsConditions is indexed by country.
+	supportsConditions map[string]bool
+	holdHistories
+	// err is the failure of a read, after which the histories are incomplete.
+	err error
 }
 
-type packingEvent struct {
-	epcis.Facts
-	shard    entry.ShardName
-	position uint64
-	index    int
+// shardTarget is a target in a shard. key is its stored key, or empty if the caller does not know that.
+type shardTarget struct {
+	shard entry.ShardName
+	entry.Target
+	key string
 }
 
-// holdSearch reads each history once, and those of shard up to position.
-type holdSearch struct {
-	client      *Client
-	shardIDs    map[entry.ShardName]entry.Hash
-	shard       entry.ShardName
-	position    uint64
-	watchedKeys map[entry.Target][]entry.KeyHash
-	histories   map[entry.KeyHash]*holdHistory
-	// unlistedSpellings has each container that can have some. Those of unsearchedContainers are not known yet.
-	unlistedSpellings    map[string][]string
-	unsearchedContainers []string
-}
-
-// FindErasedHolds returns the open holds that erasing targets in shard takes from their keys: a whole key's own, and those
-// of the containers that an erased packing links it to. It searches for the latter in shard, in containerShards
-// and in their predecessors. It reads shard up to position, or with 0 up to a confirmed head.
-//
-// It reads the log and needs no view. It may include a hold that was released under another noncanonical spelling or in another shard,
-// and that of a former container if the unpacking is in another shard, may be withdrawn, or states an amount.
-func (c *Client) FindErasedHolds(ctx context.Context, shard entry.ShardName, targets []entry.Target, position uint64, containerShards ...entry.ShardName) (report HoldReport, _ error) {
-	shards, err := c.AddPredecessors(ctx, append([]entry.ShardName{shard}, containerShards...))
-	if err != nil {
-		return report, err
-	}
-	if position == 0 {
-		head, err := c.GetConfirmedHead(ctx, shard, 0)
-		if err != nil {
-			return report, err
-		}
-		position = head.Size
-	}
-	if report.isConditional, err = c.supportsErasureConditions(ctx, shard); err != nil {
-		return report, err
-	}
-	search := holdSearch{
-		client: c, shard: shard, position: position, shardIDs: map[entry.ShardName]entry.Hash{},
-		histories: map[entry.KeyHash]*holdHistory{}, unlistedSpellings: map[string][]string{},
-	}
-	for _, name := range shards {
-		if search.shardIDs[name], err = c.GetShardID(ctx, name); err != nil {
-			return report, err
-		}
-	}
-	keyHashes := make([]entry.KeyHash, len(targets))
+func listShardTargets(shard entry.ShardName, targets []entry.Target) []shardTarget {
+	converted := make([]shardTarget, len(targets))
 	for index, target := range targets {
-		keyHashes[index] = target.KeyHash
+		converted[index] = shardTarget{shard: shard, Target: target}
 	}
+	return converted
+}
+
+type holdReport struct {
+	holds []ErasedHold
+	// dependencies maps each target that can change a hold, without its key, to the normalized keys that decide that.
+	dependencies map[shardTarget][]string
+	// positions has, for each shard that was read, a position that holds reflects.
+	positions map[entry.ShardName]uint64
+}
+
+func (c *Client) newHoldCheck(shards []entry.ShardName, removable RemovableHolds) *holdCheck {
+	return &holdCheck{client: c, removable: removable, namedShards: shards, supportsConditions: map[string]bool{}, holdHistories: newHoldHistories(c)}
+}
+
+// findChangedHolds adds targets to the erasure, and returns the holds of their keys that the whole erasure changes.
+// savedPositions has the position of their tombstone if that is saved. Other shards are read up to their confirmed heads.
+func (h *holdCheck) findChangedHolds(ctx context.Context, targets []shardTarget, savedPositions map[entry.ShardName]uint64) (report holdReport, _ error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.err == nil {
+		report, h.err = h.compareHolds(ctx, targets, savedPositions)
+	}
+	return report, h.err
+}
+
+func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, savedPositions map[entry.ShardName]uint64) (holdReport, error) {
+	report := holdReport{dependencies: map[shardTarget][]string{}, positions: map[entry.ShardName]uint64{}}
+	maps.Copy(report.positions, savedPositions)
+	deciding, err := h.readTargets(ctx, targets, savedPositions, report.positions)
+	if err != nil || len(deciding) == 0 {
+		return report, err
+	}
+	if err := h.findCoveredShards(ctx); err != nil {
+		return report, err
+	}
+	comparison := &rules.ErasureComparison{Histories: h.histories, Predecessors: h.predecessors}
 	// Each round reads one more level of containers.
-	for unread := map[entry.ShardName][]entry.KeyHash{shard: keyHashes}; len(unread)+len(search.unsearchedContainers) > 0; {
-		if err := search.findUnlistedSpellings(ctx, shards); err != nil {
-			return HoldReport{}, err
-		}
-		for name, keyHashes := range unread {
-			if err := search.readHistories(ctx, name, keyHashes); err != nil {
-				return HoldReport{}, err
+	for isRead := map[string]bool{}; ; {
+		var unread []string
+		for _, target := range deciding {
+			// The key of a row whose events are all erased is known only once a query of that key has found the row.
+			if link := h.getRow(target).link; link != "" {
+				dependencies := []string{link}
+				if isRead[link] {
+					dependencies = comparison.ListDependencies(link)
+				}
+				report.dependencies[target] = dependencies
+				unread = append(unread, slices.DeleteFunc(slices.Clone(dependencies), func(key string) bool { return isRead[key] })...)
 			}
 		}
-		clear(unread)
-		report.Holds, search.watchedKeys = nil, map[entry.Target][]entry.KeyHash{}
-		for _, target := range targets {
-			report.Holds = append(report.Holds, search.listHolds(target, shards, unread)...)
+		if len(unread) == 0 {
+			break
 		}
+		unread = slices.Compact(slices.Sorted(slices.Values(unread)))
+		if err := h.readShipments(ctx, h.coveredShards, unread, report.positions); err != nil {
+			return report, err
+		}
+		for _, key := range unread {
+			isRead[key] = true
+		}
+		comparison = &rules.ErasureComparison{Histories: h.histories, Predecessors: h.predecessors}
 	}
-	report.position, report.watchedKeys = position, search.watchedKeys
+	report.holds = h.listOpenHolds(ctx, comparison, deciding, report.positions)
 	return report, nil
 }
 
-// MayAffectHolds reports whether event opens a hold, packs or unpacks. FindErasedHolds finds nothing for a target that covers no such event.
-func MayAffectHolds(event *entry.Event) bool {
-	if _, change := holdtype.ParseType(event.Type); change == holdtype.Opened {
-		return true
+// findCoveredShards sets coveredShards and predecessors.
+func (h *holdCheck) findCoveredShards(ctx context.Context) error {
+	if h.coveredShards != nil {
+		return nil
 	}
-	facts, _ := epcis.ParseFacts(event.Key, event.Payload)
-	return facts.Packing != 0 || facts.UnpacksAll
+	shards, predecessors := slices.Clone(h.namedShards), map[entry.ShardName]entry.ShardName{}
+	for _, named := range h.namedShards {
+		state, err := h.client.GetCachedRegistry(ctx, named.GetCountry())
+		if err != nil {
+			return err
+		}
+		// A port may be newer than the cached registry. An unavailable registry must not prevent an erasure.
+		if string(named) == named.GetCountry() {
+			if current, err := h.client.GetRegistry(ctx, named.GetCountry()); err == nil {
+				state = current
+			}
+		}
+		for _, port := range state.ListDataShards() {
+			if predecessor, found := state.FindPredecessor(port); found && (named == port || named == predecessor) {
+				shards, predecessors[port] = append(shards, port, predecessor), predecessor
+			}
+		}
+	}
+	h.coveredShards, h.predecessors = slices.Compact(slices.Sorted(slices.Values(shards))), predecessors
+	return nil
 }
 
-// listHolds returns the holds that target removes. It adds to unread the histories that it still needs.
-func (s *holdSearch) listHolds(target entry.Target, shards []entry.ShardName, unread map[entry.ShardName][]entry.KeyHash) (holds []ErasedHold) {
-	addHolds := func(history *holdHistory, key string, isInherited bool) {
-		for _, hold := range history.holds {
-			if s.isReleasedUnderCanonicalKey(history, hold, unread) {
+// listOpenHolds returns the changed holds of the keys of targets, without those that another row has released.
+// A hold whose release cannot be searched counts as open.
+func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.ErasureComparison, targets []shardTarget, positions map[entry.ShardName]uint64) (holds []ErasedHold) {
+	bounds := map[entry.ShardName]Query{}
+	for _, shard := range h.coveredShards {
+		bounds[shard] = Query{To: positions[shard]}
+	}
+	type opening struct {
+		owner    *rules.History
+		name     string
+		position uint64
+	}
+	isOpen, isCompared := map[opening]bool{}, map[string]bool{}
+	for _, target := range targets {
+		row := h.getRow(target)
+		var changes []rules.ChangedHold
+		if row.link == "" {
+			changes = (&rules.ErasureComparison{Histories: map[string][]*rules.History{"": {&row.History}}}).ListChangedHolds("")
+		} else if !isCompared[row.link] {
+			changes, isCompared[row.link] = comparison.ListChangedHolds(row.link), true
+		}
+		for _, change := range changes {
+			hold, id := change.Hold, opening{change.Owner, change.Hold.Name, change.Hold.Position}
+			// The contents of a container share its holds.
+			if _, isResolved := isOpen[id]; !isResolved && hold.Key != "" {
+				_, isUnreleased, err := h.client.ResolveHold(ctx, bounds, hold, false)
+				isOpen[id] = isUnreleased || err != nil
+			}
+			if hold.Key != "" && !isOpen[id] {
 				continue
 			}
-			hold.Target, hold.Key, hold.IsInherited = target, key, isInherited
-			holds = append(holds, hold)
-		}
-	}
-	own := s.histories[target.KeyHash]
-	links := own.listOpenLinks()
-	if target.Position == 0 {
-		addHolds(own, own.key, false)
-	} else {
-		isTarget := func(event packingEvent) bool { return event.position == target.Position && event.index == target.Index }
-		declarationIndex := slices.IndexFunc(own.declarations, isTarget)
-		if declarationIndex >= 0 || slices.ContainsFunc(own.packings, isTarget) {
-			s.watchedKeys[target] = append(s.watchedKeys[target], target.KeyHash)
-		}
-		// Without its declaration, a withdrawn event counts again. It may end any link of the key, or those of its children.
-		if declarationIndex < 0 {
-			links = slices.DeleteFunc(links, func(link packingEvent) bool { return !isTarget(link) })
-		} else if own.declarations[declarationIndex].UnpacksAll {
-			addHolds(own, own.key, true)
-		}
-	}
-	for isVisited := map[entry.KeyHash]bool{target.KeyHash: true}; len(links) > 0; links = links[1:] {
-		for _, shard := range shards {
-			for _, spelling := range s.listContainerSpellings(links[0].Container) {
-				keyHash := entry.HashKey(s.shardIDs[shard], []byte(spelling))
-				// Where conditions apply, only the canonical spelling gets new events.
-				if shard == s.shard && spelling == links[0].Container {
-					s.watchedKeys[target] = append(s.watchedKeys[target], keyHash)
-				}
-				if parent := s.histories[keyHash]; parent == nil {
-					unread[shard] = append(unread[shard], keyHash)
-				} else if !isVisited[keyHash] && (shard != links[0].shard || !parent.hasEndedLink(links[0])) {
-					isVisited[keyHash], links = true, append(links, parent.listOpenLinks()...)
-					addHolds(parent, spelling, true)
-				}
+			erased := ErasedHold{
+				Target: target.Target, TargetShard: target.shard, Name: hold.Name, IsAdded: change.IsAdded, isOfContents: change.IsOfContents,
+				IsInherited: change.IsOfContents || epcis.NormalizeIdentifier(hold.Key) != row.link,
+				Key:         hold.Key, Shard: hold.Shard, Position: hold.Position, Time: hold.Time,
 			}
+			if wholeKey := (entry.Target{KeyHash: change.Owner.KeyHash}); !erased.IsInherited && change.Owner.IsPlanned(wholeKey) {
+				erased.Target, erased.TargetShard = wholeKey, hold.Shard
+			}
+			holds = append(holds, erased)
 		}
 	}
 	return holds
 }
 
-// listContainerSpellings returns the spellings that are known so far, and queues the search for the others.
-func (s *holdSearch) listContainerSpellings(container string) []string {
-	unlisted, isQueued := s.unlistedSpellings[container]
-	if !isQueued && epcis.HasUnlistedSpellings(container) {
-		s.unlistedSpellings[container], s.unsearchedContainers = nil, append(s.unsearchedContainers, container)
+// cancelTarget removes target from the erasure. h may be nil.
+func (h *holdCheck) cancelTarget(shard entry.ShardName, target entry.Target) {
+	if h == nil {
+		return
 	}
-	return append(epcis.ListSpellings(container), unlisted...)
-}
-
-func (s *holdSearch) findUnlistedSpellings(ctx context.Context, shards []entry.ShardName) error {
-	for _, shard := range shards {
-		spellings, err := s.client.FindUnlistedSpellings(ctx, shard, s.unsearchedContainers, Query{})
-		if err != nil {
-			return err
-		}
-		for _, spelling := range spellings {
-			container := epcis.NormalizeIdentifier(spelling)
-			s.unlistedSpellings[container] = append(s.unlistedSpellings[container], spelling)
-		}
-	}
-	s.unsearchedContainers = nil
-	return nil
-}
-
-// isReleasedUnderCanonicalKey reports whether a hold of history has a later release under the spelling that writers now store.
-func (s *holdSearch) isReleasedUnderCanonicalKey(history *holdHistory, hold ErasedHold, unread map[entry.ShardName][]entry.KeyHash) bool {
-	canonicalKey := epcis.NormalizeIdentifier(history.key)
-	if canonicalKey == history.key {
-		return false
-	}
-	keyHash := entry.HashKey(s.shardIDs[hold.Shard], []byte(canonicalKey))
-	if s.histories[keyHash] == nil {
-		unread[hold.Shard] = append(unread[hold.Shard], keyHash)
-		return false
-	}
-	return s.histories[keyHash].lastChanges[holdChange{hold.Name, true}] > history.lastChanges[holdChange{hold.Name, false}]
-}
-
-// listOpenLinks returns the key's packings, without those that a later event of the key has certainly ended.
-func (h *holdHistory) listOpenLinks() (links []packingEvent) {
-	for _, event := range h.packings {
-		if event.Packing == 0 {
-			continue
-		}
-		links = slices.DeleteFunc(links, func(link packingEvent) bool {
-			if event.IsByQuantity || link.IsByQuantity {
-				// A class can be in several containers, and only an unpacking without an amount certainly leaves none of it.
-				return h.supersedesLink(event, link) && event.IsByQuantity == link.IsByQuantity && event.Packing == epcis.Unpacked && !event.Quantity.HasAmount && event.Container == link.Container
-			}
-			return h.supersedesLink(event, link) && (event.Packing == epcis.Packed || event.Container == link.Container)
-		})
-		if event.Packing == epcis.Packed {
-			links = append(links, event)
-		}
-	}
-	return links
-}
-
-// hasEndedLink reports whether the key, as a parent, has certainly ended a link in its own shard.
-func (h *holdHistory) hasEndedLink(link packingEvent) bool {
-	return h.erasurePosition > link.position ||
-		slices.ContainsFunc(h.packings, func(event packingEvent) bool { return event.UnpacksAll && h.supersedesLink(event, link) })
-}
-
-// supersedesLink reports whether event, of this key, follows link by both position and event time.
-func (h *holdHistory) supersedesLink(event, link packingEvent) bool {
-	return len(h.declarations) == 0 && event.IsAssociation == link.IsAssociation && event.position > link.position && event.Time.After(link.Time)
-}
-
-func (s *holdSearch) readHistories(ctx context.Context, shard entry.ShardName, keyHashes []entry.KeyHash) error {
-	searches, ctx := errgroup.WithContext(ctx)
-	searches.SetLimit(maxSearchRequests)
-	for chunk := range slices.Chunk(keyHashes, proof.MaxSelectorKeys) {
-		histories := map[entry.KeyHash]*holdHistory{}
-		for _, keyHash := range chunk {
-			if s.histories[keyHash] == nil {
-				histories[keyHash] = &holdHistory{}
-			}
-		}
-		if maps.Copy(s.histories, histories); len(histories) == 0 {
-			continue
-		}
-		query := Query{keyHashes: slices.Collect(maps.Keys(histories))}
-		if shard == s.shard {
-			query.To = s.position
-		}
-		searches.Go(func() error {
-			for record, err := range s.client.FindRecords(ctx, shard, query) {
-				if err != nil {
-					return err
-				}
-				applyHoldRecord(histories, shard, &record)
-			}
-			return nil
-		})
-	}
-	return searches.Wait()
-}
-
-func applyHoldRecord(histories map[entry.KeyHash]*holdHistory, shard entry.ShardName, record *Record) {
-	if tombstone := record.Entry.Tombstone; tombstone != nil {
-		for _, target := range tombstone.Targets {
-			if history := histories[target.KeyHash]; history != nil && target.Position == 0 {
-				*history = holdHistory{erasurePosition: record.Position}
-			}
-		}
-	}
-	for index := range record.Entry.Events {
-		if history := histories[record.Entry.Events[index].KeyHash]; history != nil {
-			history.applyEvent(shard, record, index)
-		}
-	}
-}
-
-func (h *holdHistory) applyEvent(shard entry.ShardName, record *Record, index int) {
-	event, logTime := &record.Entry.Events[index], time.UnixMicro(record.Timestamp)
-	if h.key == "" {
-		h.key = string(event.Key)
-	}
-	// The type of an erased event still opens or releases its hold.
-	if name, change := holdtype.ParseType(event.Type); change != 0 {
-		h.holds, name = holdtype.ApplyChange(h.holds, name, change, func(hold ErasedHold) string { return hold.Name }, func(name string) ErasedHold {
-			return ErasedHold{Name: name, Shard: shard, Position: record.Position, Time: logTime}
-		})
-		if h.lastChanges == nil {
-			h.lastChanges = map[holdChange]uint64{}
-		}
-		h.lastChanges[holdChange{name, change == holdtype.Released}] = record.Position*entry.MaxEvents + uint64(index)
-	}
-	facts, _ := epcis.ParseFacts(event.Key, event.Payload)
-	switch {
-	case facts.Packing == 0 && !facts.UnpacksAll:
-	case facts.IsErrorDeclaration:
-		h.declarations = append(h.declarations, packingEvent{facts, shard, record.Position, index})
-	default:
-		if facts.Time.IsZero() || facts.Time.After(logTime) {
-			facts.Time = logTime
-		}
-		h.packings = append(h.packings, packingEvent{facts, shard, record.Position, index})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if row := h.rows[rowAddress{shard, target.KeyHash}]; row != nil {
+		row.CancelTarget(target)
 	}
 }

@@ -3,50 +3,117 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// HoldReport is the result of FindErasedHolds.
-type HoldReport struct {
-	Holds []ErasedHold
-	// position is the last one that Holds reflects.
-	position uint64
-	// watchedKeys has the keys in the erasure's shard that decide a target's holds, except that of a whole-key target.
-	watchedKeys map[entry.Target][]entry.KeyHash
-	// isConditional is false below entry.FeatureLevelRecordedFacts.
-	isConditional bool
+// planTombstones checks targets at the confirmed head of shard, and returns their tombstones.
+func (h *holdCheck) planTombstones(ctx context.Context, shard entry.ShardName, targets []entry.Target) ([]entry.Entry, error) {
+	report, searchErr := h.findChangedHolds(ctx, listShardTargets(shard, targets), nil)
+	if err := h.removable.CheckHolds(report.holds, searchErr); err != nil {
+		return nil, err
+	}
+	return h.newTombstones(ctx, shard, targets, report.positions[shard], report)
 }
 
-// SetCondition lets tombstone be saved only while the report is current for its targets.
-func (r *HoldReport) SetCondition(tombstone *entry.Tombstone) error {
-	var watched []entry.KeyHash
-	hasWholeKey := false
-	for _, target := range tombstone.Targets {
-		watched, hasWholeKey = append(watched, r.watchedKeys[target]...), hasWholeKey || target.Position == 0
-	}
-	if tombstone.Condition = nil; !r.isConditional || !hasWholeKey && len(watched) == 0 {
-		return nil
-	}
-	slices.SortFunc(watched, func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
-	if watched = slices.Compact(watched); len(watched) > entry.MaxWatchedKeys {
-		return entry.Errorf(entry.CodeLimitExceeded, "the %d targets of one tombstone are in %d containers, expected at most %d; erase fewer keys at once",
-			len(tombstone.Targets), len(watched), entry.MaxWatchedKeys)
-	}
-	tombstone.Condition = &entry.ErasureCondition{Position: r.position, WatchedKeyHashes: watched}
-	return nil
-}
-
-// NewTombstones is entry.NewTombstones with SetCondition.
-func (r *HoldReport) NewTombstones(targets []entry.Target) ([]entry.Entry, error) {
-	tombstones := entry.NewTombstones(targets)
-	for index := range tombstones {
-		if err := r.SetCondition(tombstones[index].Tombstone); err != nil {
+// newTombstones is entry.NewTombstones with the result of newCondition. It halves a tombstone that would watch too many keys.
+func (h *holdCheck) newTombstones(ctx context.Context, shard entry.ShardName, targets []entry.Target, position uint64, report holdReport) (tombstones []entry.Entry, _ error) {
+	for parts := slices.Collect(slices.Chunk(targets, entry.MaxTargets)); len(parts) > 0; {
+		part := parts[0]
+		condition, err := h.newCondition(ctx, shard, part, position, report)
+		if half := getHalfSize(part); entry.GetCode(err) == entry.CodeLimitExceeded && half < len(part) {
+			parts = slices.Replace(parts, 0, 1, part[:half], part[half:])
+			continue
+		} else if err != nil {
 			return nil, err
 		}
+		parts, tombstones = parts[1:], append(tombstones, entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: part, Condition: condition}})
 	}
 	return tombstones, nil
+}
+
+// getHalfSize returns the size of the first half of targets. It keeps the two results of ListEventTargets in one half.
+func getHalfSize(targets []entry.Target) int {
+	size := (len(targets) + 1) / 2
+	if hasHoldReference(targets) {
+		size += size % 2
+	}
+	return size
+}
+
+// newCondition returns the condition that no key which decides the holds of targets has an event in shard after position.
+// It is nil if there is no such key, or below entry.FeatureLevelRecordedFacts.
+func (h *holdCheck) newCondition(ctx context.Context, shard entry.ShardName, targets []entry.Target, position uint64, report holdReport) (*entry.ErasureCondition, error) {
+	if isConditional, err := h.isConditional(ctx, shard); err != nil || !isConditional {
+		return nil, err
+	}
+	shardID, err := h.client.GetShardID(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	isWatched, hasWholeKey := map[entry.KeyHash]bool{}, false
+	for _, target := range targets {
+		hasWholeKey = hasWholeKey || target.Position == 0
+		// Where conditions apply, only the canonical spelling gets new events.
+		for _, key := range report.dependencies[shardTarget{shard: shard, Target: target}] {
+			if keyHash := entry.HashKey(shardID, []byte(key)); target != (entry.Target{KeyHash: keyHash}) {
+				isWatched[keyHash] = true
+			}
+		}
+	}
+	if !hasWholeKey && len(isWatched) == 0 {
+		return nil, nil
+	} else if len(isWatched) > entry.MaxWatchedKeys {
+		return nil, entry.Errorf(entry.CodeLimitExceeded, "the %d targets of one tombstone are in %d containers, expected at most %d", len(targets), len(isWatched), entry.MaxWatchedKeys)
+	}
+	watched := slices.SortedFunc(maps.Keys(isWatched), func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
+	return &entry.ErasureCondition{Position: position, WatchedKeyHashes: watched}, nil
+}
+
+// isConditional is supportsErasureConditions, with one answer for the whole erasure.
+func (h *holdCheck) isConditional(ctx context.Context, shard entry.ShardName) (_ bool, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isConditional, isKnown := h.supportsConditions[shard.GetCountry()]
+	if !isKnown {
+		if isConditional, err = h.client.supportsErasureConditions(ctx, shard); err == nil {
+			h.supportsConditions[shard.GetCountry()] = isConditional
+		}
+	}
+	return isConditional, err
+}
+
+// listUncoveredTargets returns the targets of tombstone whose holds can change without a failure of its condition:
+// by an event in another shard, or by any if shard has no conditions. h may be nil.
+func (h *holdCheck) listUncoveredTargets(shard entry.ShardName, tombstone *entry.Tombstone) []entry.Target {
+	if h == nil {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(tombstone.Targets), func(target entry.Target) bool {
+		if tombstone.Condition == nil && target.Position == 0 {
+			return false
+		}
+		row := h.rows[rowAddress{shard, target.KeyHash}]
+		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && len(h.coveredShards) == 1
+	})
+}
+
+// checkSavedTombstone returns the TombstoneResult.CheckErr of the tombstone at position, of which uncovered are the listUncoveredTargets.
+func (h *holdCheck) checkSavedTombstone(ctx context.Context, shard entry.ShardName, uncovered []entry.Target, position uint64) error {
+	report, err := h.findChangedHolds(ctx, listShardTargets(shard, uncovered), map[entry.ShardName]uint64{shard: position})
+	if err != nil {
+		return fmt.Errorf("the tombstone at position %d of %s is saved, but the check for holds that were opened meanwhile failed: %w", position, shard, err)
+	}
+	lost := slices.DeleteFunc(report.holds, func(hold ErasedHold) bool { return hold.IsAdded || hold.Shard == shard && hold.Position > position })
+	if unnamed := h.removable.listUnnamedHolds(lost); len(unnamed) != 0 {
+		return entry.Errorf(entry.CodeUnsafeChange, "the tombstone at position %d of %s is saved, but concurrent events made it %s; tell the authority of each hold", position, shard, describeChanges(unnamed))
+	}
+	return nil
 }
 
 // supportsErasureConditions uses the cached feature level if the registry is unavailable, which must not prevent an erasure.

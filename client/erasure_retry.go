@@ -19,6 +19,8 @@ const MaxErasureAttempts = 32
 type TombstoneResult struct {
 	Result
 	TargetCount int
+	// CheckErr is set if the tombstone is saved, but has or may have removed a hold by an event that no condition could cover.
+	CheckErr error
 }
 
 // TombstonePlanner checks up to entry.MaxTargets targets for holds, and returns their one tombstone.
@@ -26,23 +28,40 @@ type TombstonePlanner func(targets []entry.Target) ([]entry.Entry, error)
 
 // AppendTombstones is AppendEntries that checks and sends a tombstone again if its condition fails. It bisects a tombstone
 // whose targets keep receiving events, so it can return more results than tombstones. They are in the order of the targets.
-// Of a key without packings and open holds that fails every attempt, it erases the events singly, up to the confirmed head.
+// Of a key without open holds that fails every attempt, it erases the events singly, up to the confirmed head.
 //
 // It calls planAgain, concurrently, for targets whose holds may have changed. An error of planAgain becomes their refusal.
 func (c *Client) AppendTombstones(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, planAgain TombstonePlanner) []TombstoneResult {
-	return slices.Concat(c.appendTombstoneParts(ctx, shard, tombstones, planAgain)...)
+	return slices.Concat(c.appendTombstoneParts(ctx, shard, tombstones, nil, planAgain)...)
 }
 
-// appendTombstoneParts is AppendTombstones with one list of results for each of tombstones.
-func (c *Client) appendTombstoneParts(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, planAgain TombstonePlanner) [][]TombstoneResult {
-	retrier := tombstoneRetrier{client: c, shard: shard, planAgain: planAgain, writer: c.NewWriter(shard, WriterOptions{isDirect: true})}
+// appendTombstoneParts is AppendTombstones with one list of results for each of tombstones. check, unless nil, has planned them.
+func (c *Client) appendTombstoneParts(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, check *holdCheck, planAgain TombstonePlanner) [][]TombstoneResult {
+	retrier := tombstoneRetrier{client: c, shard: shard, check: check, planAgain: planAgain, writer: c.NewWriter(shard, WriterOptions{isDirect: true})}
 	defer retrier.writer.Close()
+	var covered []entry.Entry
+	isUncovered := make([]bool, len(tombstones))
+	for index, content := range tombstones {
+		if isUncovered[index] = len(check.listUncoveredTargets(shard, content.Tombstone)) != 0; !isUncovered[index] {
+			covered = append(covered, content)
+		}
+	}
+	coveredResults := c.AppendEntries(ctx, shard, covered...)
 	parts := make([][]TombstoneResult, len(tombstones))
 	var retries errgroup.Group
 	retries.SetLimit(maxSearchRequests)
-	for index, result := range c.AppendEntries(ctx, shard, tombstones...) {
+	for index, content := range tombstones {
+		var result TombstoneResult
+		if !isUncovered[index] {
+			result.Result, coveredResults = coveredResults[0], coveredResults[1:]
+		}
 		retries.Go(func() error {
-			parts[index] = retrier.retryTombstone(ctx, tombstones[index].Tombstone, result, 1, false)
+			tombstone := *content.Tombstone
+			if isUncovered[index] {
+				retrier.waitToSend(ctx, &tombstone)
+				result = retrier.sendTombstone(ctx, &tombstone, retrier.planCondition(&tombstone))
+			}
+			parts[index] = retrier.retryTombstone(ctx, &tombstone, result, 1, false)
 			return nil
 		})
 	}
@@ -53,6 +72,7 @@ func (c *Client) appendTombstoneParts(ctx context.Context, shard entry.ShardName
 type tombstoneRetrier struct {
 	client    *Client
 	shard     entry.ShardName
+	check     *holdCheck
 	planAgain TombstonePlanner
 	// writer serves all attempts, so that no connection setup lies between a check and its tombstone.
 	writer *Writer
@@ -62,48 +82,72 @@ type tombstoneRetrier struct {
 }
 
 // retryTombstone returns the final results for tombstone, whose attempt number attemptCount had result.
-func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.Tombstone, result Result, attemptCount int, shouldBisect bool) (results []TombstoneResult) {
+func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.Tombstone, result TombstoneResult, attemptCount int, shouldBisect bool) (results []TombstoneResult) {
 	partSize := len(tombstone.Targets)
 	hasFailed := entry.GetCode(result.Err) == entry.CodeConditionFailed && tombstone.Condition != nil
 	if attemptCount == MaxErasureAttempts || !hasFailed {
 		if hasFailed && partSize == 1 && tombstone.Targets[0].Position == 0 {
-			result = r.client.eraseUpToHead(ctx, r.shard, tombstone.Targets[0], result)
+			result = r.eraseUpToHead(ctx, tombstone.Targets[0], result)
 		}
-		return []TombstoneResult{{result, partSize}}
+		result.TargetCount = partSize
+		return []TombstoneResult{result}
 	}
 	if shouldBisect {
-		// An even size keeps the two results of ListEventTargets in one tombstone.
-		if partSize = (partSize + 1) / 2; hasHoldReference(tombstone.Targets) {
-			partSize += partSize % 2
-		}
+		partSize = getHalfSize(tombstone.Targets)
 	}
 	for targets := range slices.Chunk(tombstone.Targets, partSize) {
-		part := entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets, Condition: tombstone.Condition}}
-		r.pacerMutex.Lock()
-		r.pacer.waitToSend(ctx, &part)
-		r.pacerMutex.Unlock()
-		hasTargetEvent, err := r.renewCondition(ctx, part.Tombstone, len(targets) < len(tombstone.Targets))
-		if err != nil {
-			results = append(results, TombstoneResult{newFailedResult(entry.AsError(err), false), len(targets)})
-			continue
-		}
-		result := r.writer.appendAndWait(ctx, newPendingEntry(part))
-		r.pacer.addResult(result)
+		part := &entry.Tombstone{Targets: targets, Condition: tombstone.Condition}
+		r.waitToSend(ctx, part)
+		hasTargetEvent, err := r.renewCondition(ctx, part, len(targets) < len(tombstone.Targets))
 		// A container's events cause no bisection: they can fail every part, down to single targets.
-		results = append(results, r.retryTombstone(ctx, part.Tombstone, result, attemptCount+1, hasTargetEvent)...)
+		results = append(results, r.retryTombstone(ctx, part, r.sendTombstone(ctx, part, err), attemptCount+1, hasTargetEvent)...)
 	}
 	return results
 }
 
+func (r *tombstoneRetrier) waitToSend(ctx context.Context, tombstone *entry.Tombstone) {
+	r.pacerMutex.Lock()
+	defer r.pacerMutex.Unlock()
+	r.pacer.waitToSend(ctx, &entry.Entry{Kind: entry.KindTombstone, Tombstone: tombstone})
+}
+
+// sendTombstone appends tombstone, and then checks its uncovered targets again. It refuses it if planErr is not nil.
+func (r *tombstoneRetrier) sendTombstone(ctx context.Context, tombstone *entry.Tombstone, planErr error) TombstoneResult {
+	return r.sendAndCheck(ctx, tombstone, r.check.listUncoveredTargets(r.shard, tombstone), planErr)
+}
+
+func (r *tombstoneRetrier) sendAndCheck(ctx context.Context, tombstone *entry.Tombstone, uncovered []entry.Target, planErr error) (result TombstoneResult) {
+	if planErr != nil {
+		return TombstoneResult{Result: newFailedResult(entry.AsError(planErr), false)}
+	}
+	result.Result = r.writer.appendAndWait(ctx, newPendingEntry(entry.Entry{Kind: entry.KindTombstone, Tombstone: new(*tombstone)}))
+	if r.pacer.addResult(result.Result); result.Outcome == Saved && len(uncovered) != 0 {
+		result.CheckErr = r.check.checkSavedTombstone(ctx, r.shard, uncovered, result.Receipt.Position)
+	}
+	return result
+}
+
+// planCondition checks the targets of tombstone again, and replaces its condition.
+func (r *tombstoneRetrier) planCondition(tombstone *entry.Tombstone) error {
+	planned, err := r.planAgain(tombstone.Targets)
+	if err != nil {
+		return err
+	} else if len(planned) != 1 {
+		return entry.Errorf(entry.CodeLimitExceeded, "the %d targets of one tombstone were packed into over %d containers during the erasure", len(tombstone.Targets), entry.MaxWatchedKeys)
+	}
+	tombstone.Condition = planned[0].Tombstone.Condition
+	return nil
+}
+
 // renewCondition replaces the condition of tombstone by one at the confirmed head, and reports whether a target has an event between the two.
-// It reads whole histories only if such an event may affect holds, or if isPart and the condition may watch another part's containers.
+// It reads whole histories only if such an event may affect holds, if another shard's may, or if isPart and the condition may watch another part's containers.
 func (r *tombstoneRetrier) renewCondition(ctx context.Context, tombstone *entry.Tombstone, isPart bool) (hasTargetEvent bool, _ error) {
 	head, err := r.client.GetConfirmedHead(ctx, r.shard, 0)
 	if err != nil {
 		return false, err
 	}
 	previous, isTarget := tombstone.Condition, mapConditionKeys(tombstone)
-	needsPlan := head.Size <= previous.Position || isPart && len(previous.WatchedKeyHashes) > 0
+	needsPlan := head.Size <= previous.Position || isPart && len(previous.WatchedKeyHashes) > 0 || len(r.check.listUncoveredTargets(r.shard, tombstone)) != 0
 	for keyHashes := range slices.Chunk(slices.Collect(maps.Keys(isTarget)), proof.MaxSelectorKeys) {
 		if head.Size <= previous.Position {
 			break
@@ -115,7 +159,7 @@ func (r *tombstoneRetrier) renewCondition(ctx context.Context, tombstone *entry.
 			for index := range record.Entry.Events {
 				event := &record.Entry.Events[index]
 				if isTargetEvent, isWatched := isTarget[event.KeyHash]; isWatched {
-					hasTargetEvent, needsPlan = hasTargetEvent || isTargetEvent, needsPlan || MayAffectHolds(event)
+					hasTargetEvent, needsPlan = hasTargetEvent || isTargetEvent, needsPlan || mayAffectHolds(event)
 				}
 			}
 		}
@@ -124,11 +168,7 @@ func (r *tombstoneRetrier) renewCondition(ctx context.Context, tombstone *entry.
 		tombstone.Condition = &entry.ErasureCondition{Position: head.Size, WatchedKeyHashes: previous.WatchedKeyHashes}
 		return hasTargetEvent, nil
 	}
-	planned, err := r.planAgain(tombstone.Targets)
-	if err == nil {
-		tombstone.Condition = planned[0].Tombstone.Condition
-	}
-	return hasTargetEvent, err
+	return hasTargetEvent, r.planCondition(tombstone)
 }
 
 // mapConditionKeys maps each key whose events fail the condition of tombstone to whether it is a target's.

@@ -234,7 +234,7 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 	}
 	var open []Hold
 	for _, hold := range shipment.Holds {
-		resolved, isOpen, err := resolveHold(ctx, r.Log, queries, hold, merger.HasAllReleases(hold))
+		resolved, isOpen, err := r.Log.ResolveHold(ctx, queries, hold, merger.HasAllReleases(hold))
 		if err != nil {
 			return nil, err
 		}

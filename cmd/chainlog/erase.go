@@ -3,14 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
@@ -43,8 +44,8 @@ merges. If a port's key also has events in its country's shard, name that shard 
 --from-file reads one key a line, as text, as a JSON string or as a JSON object with a "key". Or it
 reads one event a line, with "position" and "index" as 'chainlog history --json' prints them.
 
-It refuses to take an open customs hold from a key, its own or its container's, unless --remove-hold
-names that hold. That check needs the read permission.
+It refuses to change which open customs holds a key has, its own or its containers', unless --remove-hold
+names each of them. That check needs the read permission.
 
 It prints how many events each stored key matched, and a receipt for each tombstone. It warns of a
 key without events, and of each other key that keeps a copy of an erased EPCIS event. If no key
@@ -88,7 +89,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 	if err != nil {
 		return err
 	}
-	if request.Shards, err = erasure.ResolveShards(ctx, logClient, pattern); err != nil {
+	if request.Shards, err = resolveErasureShards(ctx, logClient, pattern); err != nil {
 		return err
 	}
 	for shard := range keyShards {
@@ -97,22 +98,22 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 		}
 	}
 	keys := request.Keys
-	var searchErr error
 	if len(keys) > 0 {
 		links, err := app.findOtherHostLinks(ctx, request.Shards, keys)
 		if err != nil {
 			return err
 		}
-		// A failed search must not prevent the erasure of the known spellings.
-		var unlisted []string
-		unlisted, searchErr = app.findUnlistedSpellings(ctx, request.Shards, nil, keys)
-		request.Keys = slices.Concat(keys, links, unlisted)
+		request.Keys = slices.Concat(keys, links)
 	}
-	plans, err := request.PlanErasure(ctx, logClient)
+	plans, err := logClient.PlanErasureRequest(ctx, request)
 	if err != nil {
 		return err
 	}
-	unmatchedKeys := erasure.ListUnmatchedKeys(keys, plans)
+	var searchErr error
+	for _, plan := range plans {
+		searchErr = cmp.Or(searchErr, plan.SpellingErr)
+	}
+	unmatchedKeys := client.ListUnmatchedKeys(keys, plans)
 	for _, key := range unmatchedKeys {
 		app.printNotice("warning: key %q matches no event in %s", key, pattern)
 	}
@@ -126,7 +127,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 }
 
 // applyErasure reports plans, which is parallel to request.Shards, and appends or prepares their tombstones.
-func (app *application) applyErasure(ctx context.Context, pattern string, request *erasure.Request, plans []erasure.Plan, options eraseOptions) error {
+func (app *application) applyErasure(ctx context.Context, pattern string, request *client.ErasureRequest, plans []client.ErasurePlan, options eraseOptions) error {
 	for _, plan := range plans {
 		if options.isDryRun {
 			if plan.SearchErr != nil {
@@ -137,7 +138,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 		app.printErasurePlan(plan)
 	}
 	shards := request.Shards
-	getPlan := func(shard entry.ShardName) *erasure.Plan { return &plans[slices.Index(shards, shard)] }
+	getPlan := func(shard entry.ShardName) *client.ErasurePlan { return &plans[slices.Index(shards, shard)] }
 	switch {
 	case options.isDryRun:
 		app.printText("dry run: nothing was erased")
@@ -149,11 +150,18 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 			}})
 	}
 	resultsByShard := client.MapShards(shards, func(shard entry.ShardName) []client.TombstoneResult {
-		return request.AppendTombstones(ctx, app.logClient, getPlan(shard))
+		return app.logClient.AppendErasure(ctx, getPlan(shard))
 	})
 	var tally resultTally
+	var checkErrs []error
 	for index, results := range resultsByShard {
 		app.printErasureResults(plans[index], results, &tally)
+		for _, result := range results {
+			checkErrs = append(checkErrs, result.CheckErr)
+		}
+	}
+	if err := errors.Join(checkErrs...); err != nil {
+		return errors.Join(err, tally.getError("Once the cause is fixed, run the command again."))
 	}
 	switch entry.GetCode(tally.cause) {
 	case entry.CodeUnsafeChange:
@@ -165,8 +173,8 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 }
 
 // readErasureRequest returns the request without its shards, and the "shard" members of the file's keys.
-func (app *application) readErasureRequest(options eraseOptions) (request erasure.Request, keyShards map[entry.ShardName]bool, err error) {
-	request = erasure.Request{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, CoversUnmatchedKeys: options.preparePath != ""}
+func (app *application) readErasureRequest(options eraseOptions) (request client.ErasureRequest, keyShards map[entry.ShardName]bool, err error) {
+	request = client.ErasureRequest{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, CoversUnmatchedKeys: options.preparePath != ""}
 	keyShards = map[entry.ShardName]bool{}
 	switch {
 	case options.hasIndex && !options.hasPosition:
@@ -174,7 +182,7 @@ func (app *application) readErasureRequest(options eraseOptions) (request erasur
 	case options.keyHash != "" && !options.hasIndex:
 		err = newUsageError("--key-hash needs --position and --index")
 	case options.hasPosition:
-		event := jsonlines.Reference{Position: options.position}
+		event := client.EventReference{Position: options.position}
 		if options.hasIndex {
 			event.Index = &options.index
 		}
@@ -184,7 +192,7 @@ func (app *application) readErasureRequest(options eraseOptions) (request erasur
 		request.Events = append(request.Events, event)
 	case len(options.keys) > 0:
 		for _, key := range options.keys {
-			err = cmp.Or(err, request.AddReference(jsonlines.Reference{Key: key}))
+			err = cmp.Or(err, addErasureReference(&request, jsonlines.Reference{Key: key}))
 		}
 	default:
 		err = app.forEachLine(options.inputPath, func(line []byte) error {
@@ -192,8 +200,41 @@ func (app *application) readErasureRequest(options eraseOptions) (request erasur
 			if reference.Position == 0 && reference.Shard != "" {
 				keyShards[reference.Shard] = true
 			}
-			return cmp.Or(err, request.AddReference(reference))
+			return cmp.Or(err, addErasureReference(&request, reference))
 		})
 	}
 	return request, keyShards, err
+}
+
+// addErasureReference adds a key or an event to r. It refuses a mixture, in which a key is probably an event that has lost its position.
+func addErasureReference(r *client.ErasureRequest, reference jsonlines.Reference) error {
+	switch {
+	case reference.Position != 0:
+		r.Events = append(r.Events, client.EventReference(reference))
+	case reference.Key == "" || len(reference.Key) > entry.MaxKeyBytes:
+		return entry.Errorf(entry.CodeInvalidArgument, "the key has %d bytes; expected 1 to %d", len(reference.Key), entry.MaxKeyBytes)
+	default:
+		r.Keys = append(r.Keys, reference.Key)
+	}
+	if len(r.Keys) > 0 && len(r.Events) > 0 {
+		return entry.Errorf(entry.CodeInvalidArgument, "some lines name single events and others whole keys; erase them with separate files")
+	}
+	return nil
+}
+
+// resolveErasureShards is client.Client.ResolveShardList, but refuses a port without a shard.
+func resolveErasureShards(ctx context.Context, logClient *client.Client, patterns string) ([]entry.ShardName, error) {
+	for pattern := range strings.SplitSeq(patterns, ",") {
+		port, err := entry.ParseShardName(strings.TrimSpace(pattern))
+		if err != nil {
+			continue
+		}
+		if shard, err := logClient.ResolveWriteShard(ctx, port); err != nil {
+			return nil, err
+		} else if shard != port {
+			return nil, entry.Errorf(entry.CodeUnsafeChange, "%s has no shard, and its events in %[2]s cannot be told from those of other ports; nothing was erased. "+
+				"Name %[2]s to erase a key for all of them, or to erase single events there", port, shard)
+		}
+	}
+	return logClient.ResolveShardList(ctx, patterns)
 }

@@ -4,18 +4,17 @@ import (
 	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
 )
 
 // erasureLine is a tombstone's result with the keys that it covers.
 type erasureLine struct {
 	resultLine
-	Targets []erasure.Match `json:"targets,omitempty"`
-	Copies  []erasure.Copy  `json:"remaining_copies,omitempty"`
+	Targets []client.ErasureMatch  `json:"targets,omitempty"`
+	Copies  []client.RemainingCopy `json:"remaining_copies,omitempty"`
 }
 
 // printErasurePlan prints the matches unless --json is set, and the warnings.
-func (app *application) printErasurePlan(plan erasure.Plan) {
+func (app *application) printErasurePlan(plan client.ErasurePlan) {
 	shard := plan.Shard
 	if plan.SearchErr != nil {
 		app.printNotice("warning: the events in %s were not counted, so a mistyped key, an open hold or a copy goes unnoticed: %s", shard, describeError(plan.SearchErr))
@@ -31,7 +30,7 @@ func (app *application) printErasurePlan(plan erasure.Plan) {
 		}
 	}
 	for _, hold := range plan.Holds {
-		app.printNotice("warning: the erasure removes %s", hold)
+		app.printNotice("warning: the erasure will %s", hold.DescribeChange())
 	}
 	for _, remaining := range plan.Copies {
 		app.printNotice("warning: key %q keeps a copy of the EPCIS event; erase it with 'chainlog erase %s --position %d --index %d'", remaining.Key, shard, remaining.Position, remaining.Index)
@@ -39,7 +38,7 @@ func (app *application) printErasurePlan(plan erasure.Plan) {
 }
 
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
-func (app *application) printErasureResults(plan erasure.Plan, results []client.TombstoneResult, tally *resultTally) {
+func (app *application) printErasureResults(plan client.ErasurePlan, results []client.TombstoneResult, tally *resultTally) {
 	for _, result := range results {
 		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.TakeMatches(result.TargetCount), plan.Copies}
 		plan.Copies = nil

@@ -100,16 +100,15 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 	var proposal client.Proposal
 	// A wildcard, or a port without its own shard, can resolve to another shard by the time of the submission.
 	isIndirect := func(name string) bool { return name != "" && !slices.Contains(change.shards, entry.ShardName(name)) }
-	if slices.ContainsFunc(strings.Split(change.scope.Pattern, ","), isIndirect) || change.scope.OldKey != (entry.PublicKey{}) {
-		proposal.Scope = change.scope
-		proposal.Scope.Shards = change.shards
-	}
+	needsScope := slices.ContainsFunc(strings.Split(change.scope.Pattern, ","), isIndirect) || change.scope.OldKey != (entry.PublicKey{})
 	for _, shard := range change.shards {
 		entries, err := change.planEntries(ctx, logClient, shard)
 		if err != nil {
 			return err
 		}
 		if len(entries) == 0 {
+			// The check of an erasure also covers the named shards that get no tombstone.
+			needsScope = needsScope || change.scope.Pattern != ""
 			continue
 		}
 		proposed, err := logClient.Prepare(ctx, shard, entries...)
@@ -120,6 +119,10 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 	}
 	if len(proposal.Entries) == 0 {
 		return change.emptyErr
+	}
+	if needsScope {
+		proposal.Scope = change.scope
+		proposal.Scope.Shards = change.shards
 	}
 	if err := client.SaveProposal(change.preparePath, &proposal); err != nil {
 		return err

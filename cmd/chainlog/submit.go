@@ -9,7 +9,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
@@ -32,7 +31,7 @@ of 'chainlog erase' again.`,
 			if err != nil {
 				return err
 			}
-			results, checkErr := erasure.SubmitProposal(command.Context(), logClient, proposal, removableHolds, func() []client.Result {
+			results, checkErr := logClient.SubmitCheckedProposal(command.Context(), proposal, removableHolds, func() []client.Result {
 				return logClient.SubmitProposalFile(command.Context(), arguments[0], proposal)
 			})
 			var tally resultTally

@@ -67,3 +67,7 @@ In three of those runs, 408 of the 1,800 applications of a tombstone needed an i
 ## Changed tests
 
 `TestHoldBetweenPlanAndTombstoneIsReported` went with the search after the tombstone. `TestTombstoneIsRefusedForAHoldThatFollowsItsPlan`, no longer expected to fail, has both its cases, and requires that no tombstone is saved.
+
+## Later changes
+
+The client now runs the view's rules and covers other shards ([the bug](../bugs/erase-lifts-holds-across-a-port.md)), and [erases a busy key with a packing](../bugs/busy-packed-key-cannot-be-erased.md).

@@ -25,8 +25,8 @@ import (
 // startShortRetentionCluster starts a cluster in whose views the type delivered keeps a row for one second.
 func startShortRetentionCluster(t *testing.T) *harness.Cluster {
 	cluster := harness.CreateCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/ams", "nl/rtm"}, ViewCount: 2})
-	directory, sourcePath := t.TempDir(), filepath.Join(harness.GetModuleRoot(), "custody", "custody.go")
-	patchedPath, overlayPath, executable := filepath.Join(directory, "custody.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "chainlog")
+	directory, sourcePath := t.TempDir(), filepath.Join(harness.GetModuleRoot(), "internal", "custody", "rules", "reduce.go")
+	patchedPath, overlayPath, executable := filepath.Join(directory, "reduce.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "chainlog")
 	patched := bytes.Replace(testutil.Must(os.ReadFile(sourcePath)), []byte("EndedRetention = 24 * time.Hour"), []byte("EndedRetention = time.Second"), 1)
 	testutil.RequireNoError(t, os.WriteFile(patchedPath, patched, 0o600))
 	testutil.RequireNoError(t, os.WriteFile(overlayPath, fmt.Appendf(nil, `{"Replace":{%q:%q}}`, sourcePath, patchedPath), 0o600))

@@ -12,7 +12,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
-	planning "github.com/ridgeway-exchange/chainlog/internal/tools/erasure"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -41,10 +40,10 @@ func TestTombstoneIsRefusedForAHoldThatFollowsItsPlan(t *testing.T) {
 
 	eraseAfter := func(key, laterEvents string, removable ...string) error {
 		cluster.MustRun(formatEvent(key, "gate_in"), "append", "nl/rtm")
-		request := planning.Request{Shards: []entry.ShardName{"nl/rtm"}, Keys: []string{key}, RemovableHolds: removable}
-		plan := testutil.Must(request.PlanErasure(t.Context(), cluster.Client))[0]
+		request := client.ErasureRequest{Shards: []entry.ShardName{"nl/rtm"}, Keys: []string{key}, RemovableHolds: removable}
+		plan := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), request))[0]
 		cluster.MustRun(laterEvents, "append", "nl/rtm")
-		return request.AppendTombstones(t.Context(), cluster.Client, &plan)[0].Err
+		return cluster.Client.AppendErasure(t.Context(), &plan)[0].Err
 	}
 	cluster.MustRun(formatPacking("nested", "pallet")+formatPacking("pallet", "container"), "append", "nl/rtm")
 	requireHoldRefusal(t, eraseAfter("held", formatEvent("held", "customs_hold.vet")))
@@ -90,11 +89,52 @@ func TestErasureOfAKeyWithAnEventAfterEveryCheckEnds(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
 	results, planCount := eraseWhilePacking(t, cluster, [][]byte{[]byte("box")}, 0)
-	if testutil.RequireCode(t, results[0].Err, entry.CodeConditionFailed); planCount != client.MaxErasureAttempts {
+	if testutil.RequireNoError(t, results[0].Err); planCount != client.MaxErasureAttempts {
 		t.Errorf("planCount = %d, expected %d", planCount, client.MaxErasureAttempts)
 	}
-	// The key has no hold, so its erasure should be saved.
-	testutil.ExpectFailure(t, "after the check for holds", results[0].Err)
+	for _, record := range listRecords(t, cluster, client.Query{Key: []byte("box")}) {
+		if len(record.Entry.Events) != 0 && !record.Entry.Events[0].IsStub() {
+			t.Errorf("the event at position %d is not erased", record.Position)
+		}
+	}
+}
+
+// eraseWithEvents erases the packed key "box". After each plan it appends the result of getEvents for the number of plans so far.
+func eraseWithEvents(t *testing.T, getEvents func(planCount int) entry.Event) client.TombstoneResult {
+	t.Helper()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.Context()
+	cluster.MustRun(formatPacking("box", "tote"), "append", "nl/rtm")
+	writer, planCount := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{}), 0
+	defer writer.Close()
+	planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
+		tombstones, planErr := cluster.Client.PlanErasure(ctx, "nl/rtm", []byte("box"))
+		planCount++
+		_, err := writer.Append(ctx, getEvents(planCount))
+		return tombstones, errors.Join(planErr, err)
+	}
+	return cluster.Client.AppendTombstones(ctx, "nl/rtm", testutil.Must(planAndAppend(nil)), planAndAppend)[0]
+}
+
+func newPackingEvent(key, child, parent string) entry.Event {
+	return entry.Event{Type: "loading", Key: []byte(key), Payload: fmt.Appendf(nil, `{"type":"AggregationEvent","action":"ADD","eventTime":"2026-01-01T00:00:00Z","parentID":%q,"childEPCs":[%q]}`, parent, child)}
+}
+
+func TestKeyWithAnEventAfterEveryCheckKeepsItsContainersLaterHold(t *testing.T) {
+	t.Parallel()
+	result := eraseWithEvents(t, func(planCount int) entry.Event {
+		if planCount > client.MaxErasureAttempts {
+			return entry.Event{Type: "customs_hold.vet", Key: []byte("tote")}
+		}
+		return newPackingEvent("box", "box", "tote")
+	})
+	testutil.RequireCode(t, result.Err, entry.CodeConditionFailed)
+}
+
+func TestErasureOfAKeyWhoseContainerHasAnEventAfterEveryCheckEnds(t *testing.T) {
+	t.Parallel()
+	result := eraseWithEvents(t, func(int) entry.Event { return newPackingEvent("tote", "tote", "ship") })
+	// Neither container has a hold, so the erasure should be saved.
+	testutil.ExpectFailure(t, "after the check for holds", result.Err)
 }
 
 func TestUnpackedKeyWithAnEventAfterEveryCheckIsErasedUnlessItIsHeld(t *testing.T) {
@@ -132,16 +172,17 @@ func TestKeyWithAnEventAfterEveryCheckBlocksNoOtherTarget(t *testing.T) {
 	results, _ := eraseWhilePacking(t, cluster, makeItemKeys(entry.MaxTargets), busyIndex)
 	firstIndex, erasedCount := 0, 0
 	for _, result := range results {
-		if (result.Outcome != client.Saved) != (firstIndex == busyIndex && result.TargetCount == 1) {
-			t.Errorf("%d targets from index %d are %s, expected a refusal of only index %d", result.TargetCount, firstIndex, result.Outcome, busyIndex)
+		if result.Outcome != client.Saved {
+			t.Errorf("%d targets from index %d are %s, expected saved", result.TargetCount, firstIndex, result.Outcome)
 		}
 		firstIndex += result.TargetCount
 	}
 	for _, record := range listRecords(t, cluster, client.Query{Kind: entry.KindTombstone}) {
-		erasedCount += len(record.Entry.Tombstone.Targets)
+		// The events of the busy key are erased singly.
+		erasedCount += len(slices.DeleteFunc(record.Entry.Tombstone.Targets, func(target entry.Target) bool { return target.Position != 0 }))
 	}
 	if firstIndex != entry.MaxTargets || erasedCount != entry.MaxTargets-1 {
-		t.Errorf("the results have %d targets and the log %d, expected %d and one fewer", firstIndex, erasedCount, entry.MaxTargets)
+		t.Errorf("the results have %d targets and the log %d whole keys, expected %d and one fewer", firstIndex, erasedCount, entry.MaxTargets)
 	}
 }
 

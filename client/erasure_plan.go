@@ -1,5 +1,4 @@
-// Package erasure plans the tombstones of an erasure, and reports what they cover and what they leave.
-package erasure
+package client
 
 import (
 	"context"
@@ -7,62 +6,61 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-const maxConcurrentSearches = 8
-
-// Match describes the events of one stored key that an erasure covers.
-type Match struct {
+// ErasureMatch describes the events of one stored key that an erasure covers.
+type ErasureMatch struct {
 	// Key is empty for a single event that is already erased.
 	Key string `json:"key"`
 	// EventCount events have content, and ErasedCount more were erased before.
 	EventCount  int `json:"event_count"`
 	ErasedCount int `json:"already_erased_count,omitempty"`
-	// OpenHolds names the holds that the key loses. "" is the unnamed hold.
+	// OpenHolds names the holds that the key or its contents lose or gain. "" is the unnamed hold.
 	OpenHolds []string `json:"open_holds,omitempty"`
 	// ChangesPacking reports a single event that packs or unpacks, and so decides which holds a child has.
 	ChangesPacking bool `json:"changes_packing,omitempty"`
 	target         entry.Target
 	id             spellingID
-	// holdReferences has the result of client.ListEventTargets that follows target, if any.
+	// holdReferences has the result of ListEventTargets that follows target, if any.
 	holdReferences []entry.Target
-	// mayAffectHolds reports that client.MayAffectHolds is true of a covered event.
+	// mayAffectHolds reports that mayAffectHolds is true of a covered event.
 	mayAffectHolds bool
 }
 
-// Copy is an event that stays, and that has the content of an erased EPCIS event.
-type Copy struct {
+// RemainingCopy is an event that stays, and that has the content of an erased EPCIS event.
+type RemainingCopy struct {
 	Key      string `json:"key"`
 	Position uint64 `json:"position"`
 	Index    int    `json:"index"`
 }
 
-// Plan is an erasure in one shard.
-type Plan struct {
+// ErasurePlan is an erasure in one shard.
+type ErasurePlan struct {
 	Shard entry.ShardName
 	// Targets is empty if no key matches.
 	Targets []entry.Target
-	// Matches is in the order of Targets, unless SearchErr or Request.CoversUnmatchedKeys is set.
-	Matches []Match
-	Copies  []Copy
-	Holds   []client.ErasedHold
+	// Matches is in the order of Targets, unless SearchErr or ErasureRequest.CoversUnmatchedKeys is set.
+	Matches []ErasureMatch
+	Copies  []RemainingCopy
+	Holds   []ErasedHold
 	// SearchErr is why the events could not be counted, such as a missing read permission.
 	// Targets then covers every key.
 	SearchErr error
+	// SpellingErr is why the replicas were not searched for the keys' unlisted spellings. The plan covers the others.
+	SpellingErr error
 	// searchedPosition is the last position that the other fields reflect.
 	searchedPosition uint64
 	// Tombstones cover Targets, on the condition that Holds is still complete.
 	Tombstones []entry.Entry
-	// containerShards were searched for the holds of containers.
-	containerShards []entry.ShardName
+	// check is shared by the plans of one request. It is nil if the request may remove all holds.
+	check *holdCheck
 }
 
 // TakeMatches removes and returns the matches of the next targetCount targets.
-func (p *Plan) TakeMatches(targetCount int) (taken []Match) {
+func (p *ErasurePlan) TakeMatches(targetCount int) (taken []ErasureMatch) {
 	matchCount := 0
 	for ; targetCount > 0 && matchCount < len(p.Matches); matchCount++ {
 		targetCount -= 1 + len(p.Matches[matchCount].holdReferences)
@@ -72,7 +70,7 @@ func (p *Plan) TakeMatches(targetCount int) (taken []Match) {
 }
 
 // ListUnmatchedKeys returns the keys that are known to have no event, in any spelling, in plans.
-func ListUnmatchedKeys(keys []string, plans []Plan) (unmatched []string) {
+func ListUnmatchedKeys(keys []string, plans []ErasurePlan) (unmatched []string) {
 	var matchedKeys []string
 	for _, plan := range plans {
 		if plan.SearchErr != nil {
@@ -106,45 +104,45 @@ func normalizeKeys(keys []string) []string {
 }
 
 // planKeys plans the erasure of all events of spellings that were acknowledged before the call.
-func planKeys(ctx context.Context, logClient *client.Client, shard entry.ShardName, spellings Spellings, coversUnmatched bool) (Plan, error) {
-	shardID, err := logClient.GetShardID(ctx, shard)
+func (c *Client) planKeys(ctx context.Context, shard entry.ShardName, spellings spellingList, coversUnmatched bool) (ErasurePlan, error) {
+	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return Plan{}, err
+		return ErasurePlan{}, err
 	}
-	plan, err := matchKeys(ctx, logClient, shard, spellings)
+	plan, err := c.matchKeys(ctx, shard, spellings)
 	if err != nil {
-		plan = Plan{SearchErr: err}
+		plan = ErasurePlan{SearchErr: err}
 	}
 	if err != nil || coversUnmatched {
 		plan.Targets = nil
-		for _, key := range spellings.ListDistinct() {
+		for _, key := range spellings.listDistinct() {
 			plan.Targets = append(plan.Targets, entry.Target{KeyHash: entry.HashKey(shardID, key)})
 		}
 	}
 	return plan, nil
 }
 
-func matchKeys(ctx context.Context, logClient *client.Client, shard entry.ShardName, spellings Spellings) (Plan, error) {
-	shardID, err := logClient.GetShardID(ctx, shard)
+func (c *Client) matchKeys(ctx context.Context, shard entry.ShardName, spellings spellingList) (ErasurePlan, error) {
+	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return Plan{}, err
+		return ErasurePlan{}, err
 	}
-	s, err := newScanner(ctx, logClient, shard)
+	s, err := c.newErasureScanner(ctx, shard)
 	if err != nil {
-		return Plan{}, err
+		return ErasurePlan{}, err
 	}
 	s.spellings, s.keys = spellings, spellings.hashKeys(shardID)
 	// Adjacent key hashes share the pages of a replica's index.
 	keySets := slices.Collect(slices.Chunk(s.keys, proof.MaxSelectorKeys))
 	positionLists := make([][]uint64, len(keySets))
 	searches, searchCtx := errgroup.WithContext(ctx)
-	searches.SetLimit(maxConcurrentSearches)
+	searches.SetLimit(maxSearchRequests)
 	for index, keySet := range keySets {
 		searches.Go(func() error {
 			if err := searchCtx.Err(); err != nil {
 				return err
 			}
-			for list, err := range logClient.FindPositions(searchCtx, shard, client.Query{Keys: spellings.getKeys(keySet), To: s.lastPosition}) {
+			for list, err := range c.FindPositions(searchCtx, shard, Query{Keys: spellings.getKeys(keySet), To: s.lastPosition}) {
 				if err != nil {
 					return err
 				}
@@ -154,14 +152,14 @@ func matchKeys(ctx context.Context, logClient *client.Client, shard entry.ShardN
 		})
 	}
 	if err := searches.Wait(); err != nil {
-		return Plan{}, err
+		return ErasurePlan{}, err
 	}
 	positions := slices.Concat(positionLists...)
 	slices.Sort(positions)
 	positions = slices.Compact(positions)
 	matchCount := min(len(positions), len(s.keys))
-	s.matches, s.matchIndexes = make([]Match, 0, matchCount), make(map[entry.Target]int, matchCount)
+	s.matches, s.matchIndexes = make([]ErasureMatch, 0, matchCount), make(map[entry.Target]int, matchCount)
 	err = s.scanPositions(ctx, positions)
-	slices.SortFunc(s.matches, func(a, b Match) int { return compareIDs(a.id, b.id) })
+	slices.SortFunc(s.matches, func(a, b ErasureMatch) int { return compareIDs(a.id, b.id) })
 	return s.buildPlan(), err
 }

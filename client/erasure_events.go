@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"cmp"
@@ -6,15 +6,23 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
+// EventReference names one event. Its fields other than Position are zero unless they were given, and must agree with the log.
+type EventReference struct {
+	Key       string
+	Shard     entry.ShardName
+	Position  uint64
+	Index     *int
+	KeyHash   entry.KeyHash
+	ChainHash entry.Hash
+}
+
 // groupEvents returns events by shard. A position means nothing without its shard.
-func groupEvents(events []jsonlines.Reference, shards []entry.ShardName) (map[entry.ShardName][]jsonlines.Reference, error) {
-	groups := map[entry.ShardName][]jsonlines.Reference{}
+func groupEvents(events []EventReference, shards []entry.ShardName) (map[entry.ShardName][]EventReference, error) {
+	groups := map[entry.ShardName][]EventReference{}
 	for _, event := range events {
 		if event.Shard == "" && len(shards) > 1 {
 			return nil, entry.Errorf(entry.CodeInvalidArgument, `position %d could be in any of %v; name one shard, or give the line a "shard"`, event.Position, shards)
@@ -29,62 +37,62 @@ func groupEvents(events []jsonlines.Reference, shards []entry.ShardName) (map[en
 }
 
 // planEvents plans the erasure of events. If their entries are unavailable, each needs its index and key hash.
-func planEvents(ctx context.Context, logClient *client.Client, shard entry.ShardName, events []jsonlines.Reference) (Plan, error) {
-	plan, err := matchEvents(ctx, logClient, shard, events)
+func (c *Client) planEvents(ctx context.Context, shard entry.ShardName, events []EventReference) (ErasurePlan, error) {
+	plan, err := c.matchEvents(ctx, shard, events)
 	if code := entry.GetCode(err); code != entry.CodeUnavailable && code != entry.CodeRangeUnavailable && code != entry.CodeTimeout {
 		return plan, err
 	}
-	plan = Plan{SearchErr: err}
+	plan = ErasurePlan{SearchErr: err}
 	for _, event := range events {
 		if event.Index == nil || event.KeyHash == (entry.KeyHash{}) || event.ChainHash != (entry.Hash{}) {
-			return Plan{}, err
+			return ErasurePlan{}, err
 		}
 		plan.Targets = append(plan.Targets, entry.Target{KeyHash: event.KeyHash, Position: event.Position, Index: *event.Index})
 	}
 	return plan, nil
 }
 
-func matchEvents(ctx context.Context, logClient *client.Client, shard entry.ShardName, events []jsonlines.Reference) (Plan, error) {
-	s, err := newScanner(ctx, logClient, shard)
+func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events []EventReference) (ErasurePlan, error) {
+	s, err := c.newErasureScanner(ctx, shard)
 	if err != nil {
-		return Plan{}, err
+		return ErasurePlan{}, err
 	}
-	shardID, err := logClient.GetShardID(ctx, shard)
+	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return Plan{}, err
+		return ErasurePlan{}, err
 	}
-	eventsByPosition := map[uint64][]jsonlines.Reference{}
+	eventsByPosition := map[uint64][]EventReference{}
 	for _, event := range events {
 		if event.Position == 0 || event.Position > s.lastPosition {
-			return Plan{}, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, s.lastPosition, event.Position)
+			return ErasurePlan{}, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, s.lastPosition, event.Position)
 		}
 		eventsByPosition[event.Position] = append(eventsByPosition[event.Position], event)
 	}
 	positions := slices.Sorted(maps.Keys(eventsByPosition))
-	for record, err := range logClient.StreamRecords(ctx, shard, positions) {
+	for record, err := range c.StreamRecords(ctx, shard, positions) {
 		if err != nil {
-			return Plan{}, err
+			return ErasurePlan{}, err
 		}
 		for _, event := range eventsByPosition[record.Position] {
 			target, err := resolveTarget(event, &record)
 			if err != nil {
-				return Plan{}, err
+				return ErasurePlan{}, err
 			}
 			if _, isListed := s.matchIndexes[target]; !isListed {
 				key := cmp.Or(string(record.Entry.Events[target.Index].Key), event.Key)
-				match := Match{target: target, holdReferences: client.ListEventTargets(shardID, &record, target.Index, []byte(key))[1:]}
+				match := ErasureMatch{target: target, holdReferences: ListEventTargets(shardID, &record, target.Index, []byte(key))[1:]}
 				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, match)
 			}
 		}
 	}
 	err = s.scanPositions(ctx, positions)
 	// At even indexes, no pair of targets spans two tombstones.
-	slices.SortStableFunc(s.matches, func(a, b Match) int { return len(b.holdReferences) - len(a.holdReferences) })
+	slices.SortStableFunc(s.matches, func(a, b ErasureMatch) int { return len(b.holdReferences) - len(a.holdReferences) })
 	return s.buildPlan(), err
 }
 
 // resolveTarget returns the event of record that reference names, if it agrees with all that reference says about it.
-func resolveTarget(reference jsonlines.Reference, record *client.Record) (entry.Target, error) {
+func resolveTarget(reference EventReference, record *Record) (entry.Target, error) {
 	events, target := record.Entry.Events, entry.Target{Position: record.Position}
 	if reference.Index != nil {
 		target.Index = *reference.Index

@@ -1,39 +1,38 @@
-package erasure
+package client
 
 import (
 	"context"
 	"crypto/sha256"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
-// scanner reads the records that an erasure touches, and fills in its matches and copies.
-type scanner struct {
-	logClient    *client.Client
+// erasureScanner reads the records that an erasure touches, and fills in its matches and copies.
+type erasureScanner struct {
+	logClient    *Client
 	shard        entry.ShardName
 	lastPosition uint64
 	// keys are the erased ones of spellings, in ascending order of key hash.
-	spellings Spellings
+	spellings spellingList
 	keys      []hashedKey
 	// matches has the targets with an event, and matchIndexes the index of each.
-	matches      []Match
+	matches      []ErasureMatch
 	matchIndexes map[entry.Target]int
 	// erasedContent holds the covered EPCIS events.
 	erasedContent epcis.EventSet
-	copies        []Copy
+	copies        []RemainingCopy
 }
 
-func newScanner(ctx context.Context, logClient *client.Client, shard entry.ShardName) (*scanner, error) {
-	head, err := logClient.GetConfirmedHead(ctx, shard, 0)
-	return &scanner{logClient: logClient, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
+func (c *Client) newErasureScanner(ctx context.Context, shard entry.ShardName) (*erasureScanner, error) {
+	head, err := c.GetConfirmedHead(ctx, shard, 0)
+	return &erasureScanner{logClient: c, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
 }
 
 // scanPositions reads the records at positions, which ascend. A large EPCIS event spans several
 // entries, so it also reads the neighbors of each record with erased content.
-func (s *scanner) scanPositions(ctx context.Context, positions []uint64) error {
+func (s *erasureScanner) scanPositions(ctx context.Context, positions []uint64) error {
 	listed, isQueued := positions, map[uint64]bool{0: true, s.lastPosition + 1: true}
 	// parts has the records with erased content.
 	parts := map[uint64]eventPart{}
@@ -87,7 +86,7 @@ func (p eventPart) isLinkedTo(next eventPart) bool {
 }
 
 // countCoveredEvents adds the covered events of record to their matches, and returns the indexes of the others.
-func (s *scanner) countCoveredEvents(record *client.Record) (remainingIndexes []int) {
+func (s *erasureScanner) countCoveredEvents(record *Record) (remainingIndexes []int) {
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
 		if match := s.findMatch(entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index}); match != nil {
@@ -101,12 +100,12 @@ func (s *scanner) countCoveredEvents(record *client.Record) (remainingIndexes []
 
 // addCopies reports whether record has the content of an EPCIS event that is erased. Writers reuse eventIDs
 // by mistake, so an event with one counts only if isLinked: record has a target, or continues or repeats such a record.
-func (s *scanner) addCopies(record *client.Record, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
+func (s *erasureScanner) addCopies(record *Record, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
 	for index, event := range record.Entry.Events {
 		if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS && (isLinked || !content.HasEventID) && s.erasedContent.Contains(content) {
 			hasErasedContent = true
 			if _, remains := slices.BinarySearch(remainingIndexes, index); remains {
-				s.copies = append(s.copies, Copy{string(event.Key), record.Position, index})
+				s.copies = append(s.copies, RemainingCopy{string(event.Key), record.Position, index})
 			}
 		}
 	}
@@ -114,7 +113,7 @@ func (s *scanner) addCopies(record *client.Record, remainingIndexes []int, isLin
 }
 
 // findMatch returns the match that covers event, which is valid until the next call. It adds that of an erased key if necessary.
-func (s *scanner) findMatch(event entry.Target) *Match {
+func (s *erasureScanner) findMatch(event entry.Target) *ErasureMatch {
 	target := event
 	if len(s.keys) > 0 {
 		target = entry.Target{KeyHash: event.KeyHash}
@@ -126,22 +125,22 @@ func (s *scanner) findMatch(event entry.Target) *Match {
 			return nil
 		}
 		id := s.keys[keyIndex].id
-		matchIndex, s.matches = len(s.matches), append(s.matches, Match{Key: string(s.spellings.getSpelling(id)), id: id, target: target})
+		matchIndex, s.matches = len(s.matches), append(s.matches, ErasureMatch{Key: string(s.spellings.getSpelling(id)), id: id, target: target})
 		s.matchIndexes[target] = matchIndex
 	}
 	return &s.matches[matchIndex]
 }
 
-func (s *scanner) buildPlan() Plan {
-	plan := Plan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Copies: s.copies, searchedPosition: s.lastPosition}
+func (s *erasureScanner) buildPlan() ErasurePlan {
+	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Copies: s.copies, searchedPosition: s.lastPosition}
 	for index := range s.matches {
 		plan.Targets = append(append(plan.Targets, s.matches[index].target), s.matches[index].holdReferences...)
 	}
 	return plan
 }
 
-func (s *scanner) countEvent(match *Match, event *entry.Event) {
-	match.mayAffectHolds = match.mayAffectHolds || client.MayAffectHolds(event)
+func (s *erasureScanner) countEvent(match *ErasureMatch, event *entry.Event) {
+	match.mayAffectHolds = match.mayAffectHolds || mayAffectHolds(event)
 	if event.IsStub() {
 		match.ErasedCount++
 		return

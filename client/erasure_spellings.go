@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"bytes"
@@ -16,9 +16,9 @@ import (
 // keysPerPart is the number of keys whose spellings one goroutine lists or hashes.
 const keysPerPart = 1 << 14
 
-// Spellings holds every spelling of some keys, with repetitions. A million GS1 keys have 8 million,
+// spellingList holds every spelling of some keys, with repetitions. A million GS1 keys have 8 million,
 // so they lie in a few buffers that the garbage collector need not scan.
-type Spellings struct {
+type spellingList struct {
 	// parts hold spellings with length prefixes.
 	parts [][]byte
 }
@@ -43,8 +43,8 @@ func visitInParallel(count int, visit func(index int)) {
 	_ = group.Wait() // No call fails.
 }
 
-// ListSpellings returns the spellings of keys.
-func ListSpellings(keys []string) Spellings {
+// newSpellingList returns the spellings of keys.
+func newSpellingList(keys []string) spellingList {
 	keyParts := slices.Collect(slices.Chunk(keys, keysPerPart))
 	parts := make([][]byte, len(keyParts))
 	visitInParallel(len(parts), func(index int) {
@@ -56,22 +56,22 @@ func ListSpellings(keys []string) Spellings {
 		}
 		parts[index] = part
 	})
-	return Spellings{parts}
+	return spellingList{parts}
 }
 
-func (s Spellings) getSpelling(id spellingID) []byte {
+func (s spellingList) getSpelling(id spellingID) []byte {
 	reader := codec.NewReader(s.parts[id.partIndex][id.offset:])
 	return reader.ReadBytes()
 }
 
-// ListDistinct returns each spelling once, in the order of the keys.
-func (s Spellings) ListDistinct() [][]byte {
+// listDistinct returns each spelling once, in the order of the keys.
+func (s spellingList) listDistinct() [][]byte {
 	distinct := s.hashKeys(entry.Hash{})
 	slices.SortFunc(distinct, func(a, b hashedKey) int { return compareIDs(a.id, b.id) })
 	return s.getKeys(distinct)
 }
 
-func (s Spellings) getKeys(hashed []hashedKey) [][]byte {
+func (s spellingList) getKeys(hashed []hashedKey) [][]byte {
 	keys := make([][]byte, len(hashed))
 	for index := range hashed {
 		keys[index] = s.getSpelling(hashed[index].id)
@@ -90,7 +90,7 @@ func compareKeyHash(key hashedKey, keyHash entry.KeyHash) int {
 }
 
 // hashKeys returns the first occurrence of each spelling, in ascending order of key hash.
-func (s Spellings) hashKeys(shardID entry.Hash) []hashedKey {
+func (s spellingList) hashKeys(shardID entry.Hash) []hashedKey {
 	const bucketCount = 256
 	partBuckets := make([][bucketCount][]hashedKey, len(s.parts))
 	visitInParallel(len(s.parts), func(partIndex int) {

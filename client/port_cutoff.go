@@ -1,4 +1,4 @@
-package custody
+package client
 
 import (
 	"cmp"
@@ -6,8 +6,8 @@ import (
 	"math"
 	"sync"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 )
 
 // portCutoff ends the prefix of a country's log that precedes all events of a port. Both bounds are inclusive.
@@ -17,21 +17,21 @@ type portCutoff struct {
 	timestamp int64
 }
 
-func (c portCutoff) coversHold(hold Hold) bool {
+func (c portCutoff) coversHold(hold rules.Hold) bool {
 	return hold.Position <= c.position && hold.Time.UnixMicro() <= c.timestamp
 }
 
 // findPortCutoffs returns the cutoff of each port of bounds whose releases can lift hold.
-func findPortCutoffs(ctx context.Context, logClient *client.Client, bounds map[entry.ShardName]client.Query, hold Hold) (map[entry.ShardName]portCutoff, error) {
-	registry, err := logClient.GetCachedRegistry(ctx, hold.Shard.GetCountry())
+func (c *Client) findPortCutoffs(ctx context.Context, bounds map[entry.ShardName]Query, hold rules.Hold) (map[entry.ShardName]portCutoff, error) {
+	registry, err := c.GetCachedRegistry(ctx, hold.Shard.GetCountry())
 	if err != nil {
 		return nil, err
 	}
-	log, err := logClient.GetRegistryLog(ctx, hold.Shard.GetCountry())
+	log, err := c.GetRegistryLog(ctx, hold.Shard.GetCountry())
 	if err != nil {
 		return nil, err
 	}
-	getSplits := sync.OnceValues(func() (countrySplits, error) { return fetchSplits(ctx, logClient, hold.Shard, bounds[hold.Shard]) })
+	getSplits := sync.OnceValues(func() (countrySplits, error) { return c.fetchSplits(ctx, hold.Shard, bounds[hold.Shard]) })
 	cutoffs := map[entry.ShardName]portCutoff{}
 	for shard := range bounds {
 		if predecessor, found := registry.FindPredecessor(shard); !found || predecessor != hold.Shard {
@@ -42,7 +42,7 @@ func findPortCutoffs(ctx context.Context, logClient *client.Client, bounds map[e
 		if port.Inherits {
 			splits, err := getSplits()
 			if cutoff.timestamp = math.MaxInt64; err == nil {
-				cutoff.position, err = splits.findCutoffPosition(ctx, logClient, shard, port.ID)
+				cutoff.position, err = splits.findCutoffPosition(ctx, c, shard, port.ID)
 			}
 			if err != nil {
 				return nil, err
@@ -70,9 +70,9 @@ type countrySplits struct {
 	epochs    []*entry.Epoch
 }
 
-func fetchSplits(ctx context.Context, logClient *client.Client, shard entry.ShardName, bound client.Query) (countrySplits, error) {
+func (c *Client) fetchSplits(ctx context.Context, shard entry.ShardName, bound Query) (countrySplits, error) {
 	if bound.To == 0 {
-		head, err := logClient.GetConfirmedHead(ctx, shard, 0)
+		head, err := c.GetConfirmedHead(ctx, shard, 0)
 		if err != nil {
 			return countrySplits{}, err
 		}
@@ -80,7 +80,7 @@ func fetchSplits(ctx context.Context, logClient *client.Client, shard entry.Shar
 	}
 	splits := countrySplits{size: bound.To, positions: map[entry.Hash]uint64{}}
 	for _, kind := range []entry.Kind{entry.KindSplit, entry.KindEpoch} {
-		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
+		for record, err := range c.FindRecords(ctx, shard, Query{Kind: kind, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
 			if err != nil {
 				return splits, err
 			}
@@ -105,7 +105,7 @@ func (s countrySplits) findKeptSize(epochNumber uint64) uint64 {
 }
 
 // findCutoffPosition returns the position of the split from which port inherited, or the size that a later recovery kept, if that is less.
-func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client.Client, port entry.ShardName, portID entry.Hash) (uint64, error) {
+func (s countrySplits) findCutoffPosition(ctx context.Context, c *Client, port entry.ShardName, portID entry.Hash) (uint64, error) {
 	position, found := s.positions[portID]
 	if !found {
 		position = s.size // The split follows the prefix, unless a recovery has lost it.
@@ -114,7 +114,7 @@ func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client
 		return position, nil
 	}
 	// A split after a recovery may repeat a lost one.
-	end, err := fetchImportEnd(ctx, logClient, port)
+	end, err := c.fetchImportEnd(ctx, port)
 	if err != nil {
 		return 0, err
 	}
@@ -122,16 +122,16 @@ func (s countrySplits) findCutoffPosition(ctx context.Context, logClient *client
 }
 
 // fetchImportEnd returns the last inherit entry of port, which is open.
-func fetchImportEnd(ctx context.Context, logClient *client.Client, port entry.ShardName) (*entry.InheritEnd, error) {
+func (c *Client) fetchImportEnd(ctx context.Context, port entry.ShardName) (*entry.InheritEnd, error) {
 	var lastPosition uint64 = entry.GenesisPosition
-	for list, err := range logClient.FindPositions(ctx, port, client.Query{Kind: entry.KindInherit}) {
+	for list, err := range c.FindPositions(ctx, port, Query{Kind: entry.KindInherit}) {
 		if err != nil {
 			return nil, err
 		} else if len(list.Positions) > 0 {
 			lastPosition = list.Positions[len(list.Positions)-1]
 		}
 	}
-	record, err := logClient.GetRecord(ctx, port, lastPosition)
+	record, err := c.GetRecord(ctx, port, lastPosition)
 	if err != nil {
 		return nil, err
 	}

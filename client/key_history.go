@@ -1,0 +1,90 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+)
+
+// HistoryEvent is the event at Index of a proved record, which has its Subject and Issuers.
+type HistoryEvent struct {
+	Record
+	Shard entry.ShardName
+	Index int
+}
+
+// historyCursor is the next event of one spelling in one shard.
+type historyCursor struct {
+	HistoryEvent
+	getNext func() (HistoryEvent, error, bool)
+}
+
+// ReadMergedHistory yields the events of every spelling of keys by log time, within the bounds of each
+// shard's query. An error ends the sequence.
+func (c *Client) ReadMergedHistory(ctx context.Context, queries map[entry.ShardName]Query, keys ...string) iter.Seq2[HistoryEvent, error] {
+	var spellings []string
+	for _, key := range keys {
+		spellings = append(spellings, epcis.ListSpellings(key)...)
+	}
+	slices.Sort(spellings)
+	spellings = slices.Compact(spellings)
+	return func(yield func(HistoryEvent, error) bool) {
+		// cursors is sorted, with the earliest last.
+		var cursors []historyCursor
+		advance := func(getNext func() (HistoryEvent, error, bool)) (isSuccess bool) {
+			event, err, hasNext := getNext()
+			if err != nil {
+				yield(HistoryEvent{}, err)
+			} else if hasNext {
+				index, _ := slices.BinarySearchFunc(cursors, event, func(a historyCursor, b HistoryEvent) int {
+					return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), cmp.Compare(b.Shard, a.Shard), cmp.Compare(b.Position, a.Position), cmp.Compare(b.Index, a.Index))
+				})
+				cursors = slices.Insert(cursors, index, historyCursor{event, getNext})
+			}
+			return err == nil
+		}
+		for shard, query := range queries {
+			for _, spelling := range spellings {
+				query.Key, query.ExactSpelling = []byte(spelling), true
+				getNext, stop := iter.Pull2(c.readKeyEvents(ctx, shard, query))
+				defer stop()
+				if !advance(getNext) {
+					return
+				}
+			}
+		}
+		for len(cursors) > 0 {
+			earliest := cursors[len(cursors)-1]
+			if cursors = cursors[:len(cursors)-1]; !yield(earliest.HistoryEvent, nil) || !advance(earliest.getNext) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) readKeyEvents(ctx context.Context, shard entry.ShardName, query Query) iter.Seq2[HistoryEvent, error] {
+	return func(yield func(HistoryEvent, error) bool) {
+		shardID, err := c.GetShardID(ctx, shard)
+		if err != nil {
+			yield(HistoryEvent{}, err)
+			return
+		}
+		var grants GrantCache
+		keyHash := entry.HashKey(shardID, query.Key)
+		for record, err := range grants.DescribeRecords(ctx, c, shard, c.FindRecords(ctx, shard, query)) {
+			if err != nil {
+				yield(HistoryEvent{}, err)
+				return
+			}
+			for index := range record.Entry.Events {
+				if record.Entry.Events[index].KeyHash == keyHash && !yield(HistoryEvent{record, shard, index}, nil) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package erasure
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/custody"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+	"github.com/ridgeway-exchange/chainlog/view"
+)
+
+const (
+	countryShard entry.ShardName = "nl"
+	portShard    entry.ShardName = "nl/rtm"
+)
+
+var holdTypes = []string{"customs_hold.vet", "customs_hold.police"}
+
+// holdScenario is a random history of a few keys, which no other scenario uses.
+type holdScenario struct {
+	t      *testing.T
+	random *rand.Rand
+	keys   []string
+	// packings has the members of each EPCIS event so far, and events the address of each log event.
+	packings []string
+	events   []client.EventReference
+	// steps describes the history for a failure.
+	steps []string
+}
+
+func chooseElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (s *holdScenario) drawPacking(isInitial bool) string {
+	// A parent mostly precedes its child in keys, so that chains are common and cycles possible.
+	parentIndex := s.random.IntN(len(s.keys) - 1)
+	parent, child := s.keys[parentIndex], chooseElement(s.random, s.keys[parentIndex+1:]...)
+	if s.random.IntN(12) == 0 {
+		parent, child = child, parent
+	}
+	action := chooseElement(s.random, "ADD", "ADD", "OBSERVE", "DELETE", "DELETE", "DELETE")
+	if isInitial {
+		action = "ADD"
+	}
+	children := fmt.Sprintf(`"childEPCs":[%q]`, child)
+	if choice := s.random.IntN(6); choice == 0 {
+		children = fmt.Sprintf(`"childQuantityList":[{"epcClass":%q%s}]`, child, chooseElement(s.random, "", `,"quantity":1`, `,"quantity":2`))
+	} else if choice < 3 && action == "DELETE" {
+		children = `"childEPCs":[]`
+	}
+	// The year 2100 follows the log's time. Events that differ only in the gate match loosely.
+	return fmt.Sprintf(`"type":%q,"action":%q,"eventTime":"%d-01-01T00:00:00Z","parentID":%q,%s,"readPoint":{"id":"https://id.gs1.org/414/4012345000016?gate=1"}`,
+		chooseElement(s.random, "AggregationEvent", "AggregationEvent", "AggregationEvent", "AssociationEvent"), action,
+		chooseElement(s.random, 2000+len(s.packings), 2000+len(s.packings), 2000+s.random.IntN(5), 2100), parent, children)
+}
+
+func (s *holdScenario) drawEvents() []entry.Event {
+	var members string
+	switch choice := s.random.IntN(12); {
+	case choice < 4 || len(s.packings) == 0:
+		members = s.drawPacking(len(s.packings) < 2)
+		s.packings = append(s.packings, members)
+	case choice < 8:
+		members = chooseElement(s.random, s.packings...)
+		if s.random.IntN(3) == 0 {
+			members = strings.Replace(members, "gate=1", chooseElement(s.random, "gate=2", "gate=3"), 1)
+		}
+		members += chooseElement(s.random, "", `,"errorDeclaration":{}`)
+	default:
+		eventType := chooseElement(s.random, holdTypes[0], holdTypes[0], holdTypes[1], "customs_release.vet", "scanned")
+		key := chooseElement(s.random, s.keys[0], chooseElement(s.random, s.keys...))
+		s.steps = append(s.steps, eventType+" "+key)
+		return []entry.Event{{Type: eventType, Key: []byte(key)}}
+	}
+	s.steps = append(s.steps, members)
+	document := testutil.Must(epcis.ReadDocument(strings.NewReader(`{"type":"EPCISDocument","epcisBody":{"eventList":[{` + members + `}]}}`)))
+	return slices.Collect(document.MapEntries(0))[0].Events
+}
+
+func (s *holdScenario) appendEvents(writer *client.Writer, shard entry.ShardName, entryCount int) {
+	for range entryCount {
+		events := s.drawEvents()
+		receipt := testutil.Must(writer.Append(s.t.Context(), events...))
+		s.steps[len(s.steps)-1] += fmt.Sprintf(" at %d of %s", receipt.Position, shard)
+		for index := range events {
+			s.events = append(s.events, client.EventReference{Shard: shard, Position: receipt.Position, Index: &index})
+		}
+	}
+}
+
+func (s *holdScenario) drawRequest(shards []entry.ShardName) (request client.ErasureRequest) {
+	request.IsPortOnly, request.Shards = true, chooseElement(s.random, shards, shards[:1], shards[len(shards)-1:])
+	if s.random.IntN(4) == 0 {
+		request.RemovableHolds = client.RemovableHolds{chooseElement(s.random, holdTypes...)}
+	}
+	events := slices.DeleteFunc(slices.Clone(s.events), func(event client.EventReference) bool { return !slices.Contains(request.Shards, event.Shard) })
+	isByKey, description := s.random.IntN(2) == 0 || len(events) == 0, fmt.Sprintf("erase in %v with %v:", request.Shards, request.RemovableHolds)
+	for range chooseElement(s.random, 1, 1, 2) {
+		if isByKey {
+			request.Keys = append(request.Keys, chooseElement(s.random, s.keys...))
+			description += " " + request.Keys[len(request.Keys)-1]
+		} else {
+			event := chooseElement(s.random, events...)
+			request.Events, description = append(request.Events, event), description+fmt.Sprintf(" %d.%d of %s", event.Position, *event.Index, event.Shard)
+		}
+	}
+	s.steps = append(s.steps, description)
+	return request
+}
+
+// listHolds returns the type of each hold that get shows for a key in a shard, by a description of the three.
+func (s *holdScenario) listHolds(v *view.View, shards []entry.ShardName) map[string]string {
+	ctx, holds := s.t.Context(), map[string]string{}
+	bounds := map[entry.ShardName]client.Query{}
+	for _, shard := range shards {
+		bounds[shard] = client.Query{To: testutil.Must(v.GetClient().GetConfirmedHead(ctx, shard, 0)).Size}
+		testutil.Must(v.Get(ctx, shard, nil, bounds[shard].To))
+	}
+	for _, shard := range shards {
+		for _, key := range s.keys {
+			shipment, _, err := custody.GetShipment(ctx, v, shard, key, 0)
+			testutil.RequireNoError(s.t, err)
+			for index := 0; shipment != nil && index < len(shipment.Holds); index++ {
+				// A query of only the country's shard does not see a release in the port.
+				hold, isOpen, err := custody.ResolveHold(ctx, v.GetClient(), bounds, shipment.Holds[index])
+				if testutil.RequireNoError(s.t, err); isOpen {
+					holds[fmt.Sprintf("%s in %s has the hold at %d of %s", key, shard, hold.Position, hold.Shard)] = "customs_hold." + hold.Name
+				}
+			}
+		}
+	}
+	return holds
+}
+
+// erasureCounts has the number of erasures by whether the check refused them, and by whether they changed a hold that was not named.
+type erasureCounts map[[2]bool]int
+
+// eraseRandomTargets saves a random erasure, also if the check refuses it.
+func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName, counts erasureCounts) {
+	ctx, request, before := s.t.Context(), s.drawRequest(shards), s.listHolds(v, shards)
+	plans, refusal := v.GetClient().PlanErasureRequest(ctx, request)
+	if refusal != nil {
+		testutil.RequireCode(s.t, refusal, entry.CodeUnsafeChange)
+		permissive := request
+		permissive.RemovableHolds = holdTypes
+		plans = testutil.Must(v.GetClient().PlanErasureRequest(ctx, permissive))
+	}
+	for _, index := range s.random.Perm(len(plans)) {
+		for _, result := range v.GetClient().AppendErasure(ctx, &plans[index]) {
+			if result.Err != nil || result.CheckErr != nil {
+				s.t.Fatalf("Err = %v and CheckErr = %v without a concurrent event, after\n%s", result.Err, result.CheckErr, strings.Join(s.steps, "\n"))
+			}
+		}
+	}
+	after := s.listHolds(v, shards)
+	for _, holds := range []map[string]string{before, after} {
+		maps.DeleteFunc(holds, func(_, eventType string) bool { return slices.Contains(request.RemovableHolds, eventType) })
+	}
+	isChanged := !maps.Equal(before, after)
+	if counts[[2]bool{refusal != nil, isChanged}]++; refusal == nil && isChanged {
+		s.t.Fatalf("an accepted erasure changed the holds from\n%v to\n%v, after\n%s", before, after, strings.Join(s.steps, "\n"))
+	}
+}
+
+func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
+	t.Parallel()
+	const seed, scenarioCount = 1, 80
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1}), t.Context()
+	scenarios, counts := make([]*holdScenario, scenarioCount), erasureCounts{}
+	for index := range scenarios {
+		scenarios[index] = &holdScenario{t: t, random: rand.New(rand.NewPCG(seed, uint64(index)))}
+		for _, name := range []string{"container", "pallet", "item"} {
+			scenarios[index].keys = append(scenarios[index].keys, fmt.Sprintf("urn:%s:%d", name, index))
+		}
+	}
+	var shards []entry.ShardName
+	for _, shard := range []entry.ShardName{countryShard, portShard} {
+		if shards = append(shards, shard); shard == portShard {
+			cluster.MustRun("", "shard", "create", string(portShard))
+			testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
+		}
+		v := testutil.Must(view.Open(ctx, cluster.Client, custody.NewDefinition(), shards, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: 5 * time.Minute}))
+		t.Cleanup(func() { _ = v.Close() })
+		writer := cluster.Client.NewWriter(shard, client.WriterOptions{})
+		t.Cleanup(writer.Close)
+		for _, s := range scenarios {
+			s.appendEvents(writer, shard, 1+s.random.IntN(7))
+			for range chooseElement(s.random, map[entry.ShardName][]int{countryShard: {0, 0, 1}, portShard: {3}}[shard]...) {
+				s.eraseRandomTargets(v, shards, counts)
+				s.appendEvents(writer, shard, s.random.IntN(3))
+			}
+		}
+	}
+	// The check cannot list a container's contents, so it refuses some erasures that change nothing.
+	acceptedCount, neededCount, needlessCount := counts[[2]bool{false, false}], counts[[2]bool{true, true}], counts[[2]bool{true, false}]
+	t.Logf("%d accepted, %d refusals that kept a hold, %d others", acceptedCount, neededCount, needlessCount)
+	if acceptedCount < scenarioCount || neededCount < scenarioCount/4 || needlessCount > neededCount/2 {
+		t.Errorf("%d erasures were accepted, and %d of %d refused ones changed a hold", acceptedCount, neededCount, neededCount+needlessCount)
+	}
+}

@@ -1,0 +1,91 @@
+package erasure
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// formatAggregation returns the lines of an event for parent and children. further has more members, each with a leading comma.
+func formatAggregation(action string, year int, further, parent string, children ...string) (lines string) {
+	payload := fmt.Sprintf(`{"type":"AggregationEvent","action":%q,"eventTime":"%d-01-01T00:00:00Z","parentID":%q,"childEPCs":%q%s}`, action, year, parent, children, further)
+	for _, key := range append(children, parent) {
+		lines += fmt.Sprintf(`{"key":%q,"type":"loading","payload":%s}`+"\n", key, payload)
+	}
+	return lines
+}
+
+func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testing.T) {
+	t.Parallel()
+	const declaration = `,"errorDeclaration":{}`
+	packing, hold := formatAggregation("ADD", 2001, "", "PARENT", "CHILD"), formatEvent("PARENT", "customs_hold.vet")
+	cases := map[string]struct{ countryEvents, portEvents, arguments string }{
+		"withdrawn-unpacking": {packing + formatAggregation("DELETE", 2002, "", "PARENT", "CHILD"), formatAggregation("DELETE", 2002, declaration, "PARENT", "CHILD") + hold, "nl/* --key CHILD"},
+		"withdrawn-emptying":  {packing + formatAggregation("DELETE", 2002, "", "PARENT") + hold, formatAggregation("DELETE", 2002, declaration, "PARENT"), "nl/* --key CHILD"},
+		"erased-declaration":  {packing + hold, formatAggregation("DELETE", 2002, "", "PARENT", "CHILD") + formatAggregation("DELETE", 2002, declaration, "PARENT", "CHILD"), "nl/rtm --port-only --key PARENT --key CHILD"},
+		"erased-container":    {hold, packing, "nl/rtm --port-only --key PARENT"},
+		"unnamed-port":        {packing, hold, "nl --key CHILD"},
+		"revived-packing":     {packing, formatAggregation("DELETE", 2002, "", "PARENT", "CHILD") + hold, "nl/rtm --port-only --key CHILD"},
+		"repeated-packing":    {"", formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + formatAggregation("ADD", 2101, "", "PARENT", "CHILD") + formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + hold, "nl/rtm --key CHILD"},
+	}
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	renameKeys := func(name, text string) string {
+		return strings.NewReplacer("PARENT", name+"-parent", "CHILD", name+"-child").Replace(text)
+	}
+	var countryEvents, portEvents string
+	for name, testCase := range cases {
+		countryEvents, portEvents = countryEvents+renameKeys(name, testCase.countryEvents), portEvents+renameKeys(name, testCase.portEvents)
+	}
+	cluster.MustRun(countryEvents, "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(portEvents, "append", "nl/rtm")
+	for name, testCase := range cases {
+		arguments := strings.Fields("erase " + renameKeys(name, testCase.arguments))
+		if result := cluster.Run("", arguments...); result.ExitCode != 3 || !strings.Contains(result.Stderr, "customs_hold.vet") {
+			t.Errorf("%s: expected a refusal that names the hold: %s", name, result)
+			continue
+		}
+		cluster.MustRun("", append(arguments, "--remove-hold", "customs_hold.vet")...)
+	}
+}
+
+func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		level   entry.FeatureLevel
+		heldKey string
+	}{"container in another shard": {entry.FeatureLevelRecordedFacts, "container"}, "first feature level": {entry.FeatureLevelInitial, "item"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: testCase.level, NodeCount: 1, ReplicaCount: 1})
+			cluster.MustRun(formatPacking("item", "container"), "append", "nl")
+			if testCase.level != entry.FeatureLevelInitial {
+				cluster.MustRun("", "shard", "create", "nl/rtm")
+			}
+			plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
+			cluster.MustRun(formatEvent(testCase.heldKey, "customs_hold.vet"), "append", "nl/rtm")
+			requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
+		})
+	}
+}
+
+func TestLibraryErasesWhatTheCommandErases(t *testing.T) {
+	t.Parallel()
+	const link, spelling = "https://id.gs1.org/00/195212340000000010", "HTTPS://ID.GS1.ORG/00/195212340000000010"
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1}), t.Context()
+	position := cluster.AppendVerbatim(countryShard, entry.NewEvent("scanned", []byte(spelling), nil))
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	_, err := cluster.Client.Erase(ctx, portShard, []byte(link))
+	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
+	testutil.RequireNoError(t, testutil.Must(cluster.Client.Erase(ctx, countryShard, []byte(link)))[0].Err)
+	if record := testutil.Must(cluster.Client.GetRecord(ctx, countryShard, position)); !record.Entry.Events[0].IsStub() {
+		t.Errorf("the event under %s is not erased", spelling)
+	}
+}
