@@ -1,11 +1,14 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -29,4 +32,34 @@ func TestNoCommandRegistersANodeOutsideTheAllowlist(t *testing.T) {
 			t.Errorf("expected a refusal of the address: %s", result)
 		}
 	}
+}
+
+func TestAllowlistAndRemovalFailUntilTheShardsReplicasApplyThem(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 6})
+	state := testutil.Must(cluster.Client.GetRegistry(harness.NewContext(t), "nl"))
+	var others []string
+	for _, node := range state.ListNodes() {
+		if !slices.Contains(state.ListReplicaNodes("nl/_registry"), node) {
+			others = append(others, node.Name)
+		}
+	}
+	cluster.MustRun("", "shard", "create", "nl/ams", "--nodes", strings.Join(others, ","))
+	cluster.MustRun("", "node", "add", "nl", "nl-7", "--address", testutil.Must(cluster.Ports.AllocateAddress()), "--failure-domain", "g", "--directory", t.TempDir())
+	requireFailure := func(expectedText string, arguments ...string) {
+		t.Helper()
+		if result := cluster.Run("", arguments...); result.ExitCode != 1 || !strings.Contains(result.Stderr, expectedText) {
+			t.Fatalf("expected exit code 1 and %q: %s", expectedText, result)
+		}
+	}
+
+	cluster.GetNode(others[0]).Kill()
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
+	requireFailure(fmt.Sprintf("the removal is saved, but nodes %v", others[:1]), "node", "remove", "nl", "nl-7")
+	cluster.GetNode(others[1]).Kill()
+	requireFailure(fmt.Sprintf("the allowlist is saved, but nodes %v", others[:2]), "network", "set", "nl", "127.0.0.1/32")
+	cluster.MustStart(cluster.GetNode(others[0]), cluster.GetNode(others[1]))
+	cluster.MustRun("", "node", "remove", "nl", "nl-7")
+	requireError(t, cluster.Run("", "node", "remove", "nl", "nl-8"), entry.CodeNotFound)
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
 }

@@ -57,6 +57,9 @@ func (app *application) setNetworks(ctx context.Context, countryOperator *operat
 	if _, err := countryOperator.Client.Configure(ctx, countryOperator.Country, entry.SetNetworks{Networks: networks}); err != nil {
 		return err
 	}
+	if err := countryOperator.WaitForAllowlist(ctx, app.timeout); err != nil {
+		return err
+	}
 	app.printNetworks(networks)
 	// A node may have been registered meanwhile.
 	return checkNodesAreAllowed(ctx, countryOperator, networks)

@@ -141,10 +141,7 @@ replacement: start it, and it copies its shards from its peers.`,
 		Example: "  chainlog node replace nl nl-2 --with nl-4",
 		Args:    cobra.ExactArgs(2),
 		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, arguments []string) error {
-			if err := countryOperator.DrainNode(ctx, arguments[0], successor); err != nil {
-				return err
-			}
-			return app.removeNode(ctx, countryOperator, arguments)
+			return app.removeNode(ctx, countryOperator, arguments[0], func() error { return countryOperator.DrainNode(ctx, arguments[0], successor) })
 		}),
 	}
 	command.Flags().StringVar(&successor, "with", "", "the `NODE` that takes over")
@@ -158,17 +155,32 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 		Short:   "Remove a drained node from the registry",
 		Example: "  chainlog node remove nl nl-2",
 		Args:    cobra.ExactArgs(2),
-		RunE:    app.newCountryRunner(app.removeNode),
+		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, arguments []string) error {
+			return app.removeNode(ctx, countryOperator, arguments[0], func() error { return nil })
+		}),
 	}
 }
 
-func (app *application) removeNode(ctx context.Context, countryOperator *operator.Operator, arguments []string) error {
-	node, err := countryOperator.RemoveNode(ctx, arguments[0])
+// removeNode calls drainNode and removes the node, unless an earlier run has done so, and waits until the other nodes apply the removal.
+func (app *application) removeNode(ctx context.Context, countryOperator *operator.Operator, name string, drainNode func() error) error {
+	isRemoved, err := countryOperator.IsNodeRemoved(ctx, name)
 	if err != nil {
 		return err
 	}
-	app.printNodeState(node.Name, "removed")
-	app.updateSeeds(countryOperator.Country, node.Address, "")
+	if !isRemoved {
+		if err := drainNode(); err != nil {
+			return err
+		}
+		node, err := countryOperator.RemoveNode(ctx, name)
+		if err != nil {
+			return err
+		}
+		app.updateSeeds(countryOperator.Country, node.Address, "")
+	}
+	if err := countryOperator.WaitForRemoval(ctx, app.timeout); err != nil {
+		return err
+	}
+	app.printNodeState(name, "removed")
 	return nil
 }
 

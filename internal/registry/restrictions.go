@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -22,6 +24,12 @@ func (s *State) GetRestrictions() Restrictions {
 // IsEquivalent reports whether r and other differ at most in Position.
 func (r Restrictions) IsEquivalent(other Restrictions) bool {
 	return slices.Equal(r.Networks, other.Networks) && slices.Equal(r.RemovedNodes, other.RemovedNodes)
+}
+
+// ComputeHash returns a hash that is equal for equivalent Restrictions.
+func (r Restrictions) ComputeHash() []byte {
+	hash := sha256.Sum256(fmt.Append(nil, r.Networks, r.RemovedNodes))
+	return hash[:]
 }
 
 // AllowsAddress reports whether records may be served to address.

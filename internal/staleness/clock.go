@@ -10,6 +10,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
+// maxClock is the latest time, in Unix microseconds. It leaves room for additions.
+const maxClock = math.MaxInt64 / 2
+
 // monotonicOrigin is the origin of the clock offsets, which a step of the local clock therefore does not change.
 var monotonicOrigin = time.Now()
 
@@ -18,7 +21,7 @@ type offsetRange struct{ lower, upper int64 }
 
 // newOffsetRange returns the range of a clock that was read between requestedAt and now.
 func newOffsetRange(clock int64, requestedAt time.Time) offsetRange {
-	clock = min(clock, math.MaxInt64/2)
+	clock = min(clock, maxClock)
 	return offsetRange{clock - time.Since(monotonicOrigin).Microseconds(), clock - requestedAt.Sub(monotonicOrigin).Microseconds()}
 }
 
@@ -74,10 +77,15 @@ func (t *Tracker) GetTime() int64 {
 
 // GetLatestTime returns the earliest time that the clocks of a majority have not passed, and at least GetTime.
 // No majority agrees on the liveness of a grant that expires between the two.
+//
+// While CheckTime fails for a registry, every expiry precedes the result. A data shard's staleness limit bounds
+// the error of the local clock, but a registry has no such limit.
 func (t *Tracker) GetLatestTime() int64 {
 	if t != nil {
 		if offset := t.clockOffset.Load(); offset != nil {
 			return time.Since(monotonicOrigin).Microseconds() + max(*offset, *t.latestClockOffset.Load())
+		} else if t.shard.IsRegistry() {
+			return maxClock
 		}
 	}
 	return time.Now().UnixMicro()
@@ -87,6 +95,10 @@ func (t *Tracker) GetLatestTime() int64 {
 func (t *Tracker) CheckExpired(isLiveAt func(timestamp int64) bool) error {
 	if t == nil || !isLiveAt(t.GetTime()) {
 		return nil
+	}
+	if t.CheckTime() != nil {
+		return entry.Errorf(entry.CodeNotReady, "no majority of shard %s has reported its clocks, so this server cannot judge the expiry of the key's grant; "+
+			"start the other replicas, or use a grant without an expiry; `recover` also accepts the node's key_file", t.shard)
 	}
 	return NewDisputedExpiryError(t.shard)
 }

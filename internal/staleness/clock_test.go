@@ -78,3 +78,23 @@ func TestFastClockRaisesTheLatestTimeOnlyWhileNoMajorityContradictsIt(t *testing
 		}
 	})
 }
+
+func TestRegistryAcceptsNoExpiringGrantBeforeAMajorityReportsItsClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, 1)
+		f.setFaults(shiftClock(0), dropResponse, dropResponse)
+		tracker := f.monitor.TrackShard(f.state.GetName(), time.Now(), f.localPosition.Load)
+		time.Sleep(DefaultLimit)
+		expiry := time.Now().Add(time.Hour).UnixMicro()
+		isLiveAt := func(timestamp int64) bool { return timestamp < expiry }
+		if isLiveAt(tracker.GetLatestTime()) {
+			t.Fatal("the grant is live by the local clock alone")
+		}
+		testutil.RequireCode(t, tracker.CheckExpired(isLiveAt), entry.CodeNotReady)
+		f.setFaults(shiftClock(0), shiftClock(0), dropResponse)
+		time.Sleep(DefaultLimit)
+		if !isLiveAt(tracker.GetLatestTime()) {
+			t.Fatal("the grant is not live although a majority has reported its clocks")
+		}
+	})
+}

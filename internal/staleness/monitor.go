@@ -41,6 +41,9 @@ func (m *Monitor) SetLimit(limit time.Duration) {
 
 func (m *Monitor) getLimit() time.Duration { return time.Duration(m.limit.Load()) }
 
+// GetExpiredTime returns the latest time of a confirmation that CheckServing rejects under both the current and the default limit.
+func (m *Monitor) GetExpiredTime() time.Time { return time.Now().Add(-max(m.getLimit(), DefaultLimit)) }
+
 // TrackShard returns the Tracker of a copy that was last known to be current at confirmedAt.
 // getPosition returns the last position that the copy's content and permissions reflect, and must not block.
 func (m *Monitor) TrackShard(shard entry.ShardName, confirmedAt time.Time, getPosition func() uint64) *Tracker {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -94,6 +95,14 @@ func TestOnlyAFreshMajorityAtAReachedPositionConfirms(t *testing.T) {
 		response.Positions = append(response.Positions, 1)
 		return true
 	}
+	reportRestrictions := func(restrictions registry.Restrictions) fault {
+		return func(response *api.GetPositionsResponse) bool {
+			response.RegistryRestrictionsHash = restrictions.ComputeHash()
+			return true
+		}
+	}
+	sameRestrictions, otherRemovals := reportRestrictions(registry.Restrictions{}), reportRestrictions(registry.Restrictions{RemovedNodes: []uint16{4}})
+	otherAllowlist := reportRestrictions(registry.Restrictions{Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}})
 	for name, test := range map[string]struct {
 		faults    []fault
 		lag       uint64
@@ -106,6 +115,9 @@ func TestOnlyAFreshMajorityAtAReachedPositionConfirms(t *testing.T) {
 		"two nodes without a leader":    {faults: []fault{reportPosition(0), reportPosition(0)}},
 		"replayed response":             {faults: []fault{dropResponse, replayNonce}},
 		"malformed response":            {faults: []fault{dropResponse, addPosition}},
+		"another allowlist on one node": {faults: []fault{otherAllowlist, sameRestrictions, sameRestrictions}, isServing: true},
+		"another allowlist on two":      {faults: []fault{otherAllowlist, otherAllowlist, sameRestrictions}},
+		"a removal and a silent node":   {faults: []fault{otherRemovals, dropResponse, sameRestrictions}},
 		"withheld entry":                {lag: 1},
 		"withheld entry and a low node": {faults: []fault{reportPosition(initialPosition)}, lag: 1},
 	} {

@@ -83,11 +83,12 @@ func pollNode(ctx context.Context, cluster Cluster, country string, node entry.N
 		return
 	}
 	erasureDeadline := time.Duration(min(response.ErasureDeadlineMs, uint64(math.MaxInt64/time.Millisecond))) * time.Millisecond
+	hasSameRestrictions := matchesRestrictions(ctx, cluster, country, response.RegistryRestrictionsHash)
 	for index, position := range response.Positions {
 		if response.Clock > 0 {
 			polls[index].addClock(node.Number, newOffsetRange(response.Clock, polls[index].startedAt))
 		}
-		if position == 0 {
+		if position == 0 || !hasSameRestrictions {
 			continue
 		}
 		if polls[index].tracker.needsOnlyRestrictions.Load() {
@@ -95,6 +96,13 @@ func pollNode(ctx context.Context, cluster Cluster, country string, node entry.N
 		}
 		polls[index].addReport(node.Number, report{position, max(erasureDeadline, MinLimit)})
 	}
+}
+
+// matchesRestrictions reports whether the process applies the allowlist and the removals of nodes with hash, which may be empty.
+// So a change that a majority of a shard's replicas has applied bounds the staleness too, without the registry's majority.
+func matchesRestrictions(ctx context.Context, cluster Cluster, country string, hash []byte) bool {
+	state, err := cluster.GetRegistry(ctx, country)
+	return len(hash) == 0 || err == nil && bytes.Equal(hash, state.GetRestrictions().ComputeHash())
 }
 
 // addReport confirms the lowest position that a majority of an open replica set does not exceed. So

@@ -1866,9 +1866,11 @@ type GetPositionsResponse struct {
 	// For each of positions, one after which no entry up to it erases content or withdraws a permission.
 	RestrictionPositions []uint64 `protobuf:"varint,4,rep,packed,name=restriction_positions,json=restrictionPositions,proto3" json:"restriction_positions,omitempty"`
 	// The node's clock, in Unix microseconds.
-	Clock         int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Clock int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	// A hash of the allowlist and the removed nodes in the node's copy of the registry. Empty while it withholds that copy.
+	RegistryRestrictionsHash []byte `protobuf:"bytes,6,opt,name=registry_restrictions_hash,json=registryRestrictionsHash,proto3" json:"registry_restrictions_hash,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GetPositionsResponse) Reset() {
@@ -1934,6 +1936,13 @@ func (x *GetPositionsResponse) GetClock() int64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *GetPositionsResponse) GetRegistryRestrictionsHash() []byte {
+	if x != nil {
+		return x.RegistryRestrictionsHash
+	}
+	return nil
 }
 
 type GetConsistencyProofRequest struct {
@@ -3553,13 +3562,14 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x11registry_position\x18\x03 \x01(\x04R\x10registryPosition\"W\n" +
 	"\x13GetPositionsRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12*\n" +
-	"\x11shard_id_prefixes\x18\x02 \x03(\x06R\x0fshardIdPrefixes\"\xc5\x01\n" +
+	"\x11shard_id_prefixes\x18\x02 \x03(\x06R\x0fshardIdPrefixes\"\x83\x02\n" +
 	"\x14GetPositionsResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12.\n" +
 	"\x13erasure_deadline_ms\x18\x03 \x01(\x04R\x11erasureDeadlineMs\x123\n" +
 	"\x15restriction_positions\x18\x04 \x03(\x04R\x14restrictionPositions\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\"h\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12<\n" +
+	"\x1aregistry_restrictions_hash\x18\x06 \x01(\fR\x18registryRestrictionsHash\"h\n" +
 	"\x1aGetConsistencyProofRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\x04R\aoldSize\x12\x19\n" +

@@ -59,11 +59,13 @@ type Node struct {
 	reads       *readservice.Service
 	snapshots   *snapshotstore.Store
 	health      health
-	metrics     *metrics
-	budgets     *transport.Budgets
-	levelGate   transport.LevelGate
-	collector   *witness.Collector
-	logClients  logClientCache
+	// examinedFork is the result of registry.CheckFork before the last checkRegistryCopy.
+	examinedFork atomic.Pointer[error]
+	metrics      *metrics
+	budgets      *transport.Budgets
+	levelGate    transport.LevelGate
+	collector    *witness.Collector
+	logClients   logClientCache
 	// objects is nil without an object store. The storage changes it only through openGuardedObjectStore.
 	objects objectstore.Bucket
 	// witness cosigns for other countries. It is nil unless the configuration enables it.
@@ -396,7 +398,7 @@ func (n *Node) completeEnvironment() {
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }
 	env.FindRunner, env.CheckNodeSupport = n.findRunner, n.checkNodeSupport
-	env.CheckRegistry = (*registryReplica)(n).CheckServing
+	env.CheckRegistry = n.checkAllowlistIsKnown
 	env.GetPeerClient = func(node entry.Node) apiconnect.PeerServiceClient {
 		target := getTarget(node)
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 // checkRegistryCopy updates the copy of the registry. If a recovery has abandoned it, and no epoch that it accepts
 // replaces it, the node withholds it: its records still verify, so other nodes and clients would adopt them.
 func (n *Node) checkRegistryCopy(ctx context.Context) {
+	defer n.examinedFork.Store(new(n.registry.CheckFork()))
 	switch relation := n.registry.UpdateFromSources(ctx, n.getRegistrySources()); {
 	case relation == registrycopy.RelationExcluded:
 		version := n.registry.GetVersion()
@@ -24,6 +26,15 @@ func (n *Node) checkRegistryCopy(ctx context.Context) {
 	case relation == registrycopy.RelationIncluded || n.health.hasProblem(problemRegistryWithheld) && n.hasOnlyRegistryHistory(ctx):
 		n.health.recordProblem(n.logger, problemRegistryWithheld, nil)
 	}
+}
+
+// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history that
+// checkRegistryCopy has yet to examine.
+func (n *Node) checkAllowlistIsKnown() error {
+	if fork, examined := n.registry.CheckFork(), n.examinedFork.Load(); fork != nil && (examined == nil || !errors.Is(fork, *examined)) {
+		return fork
+	}
+	return (*registryReplica)(n).CheckServing()
 }
 
 func (n *Node) runRegistryCopyChecks(ctx context.Context) error {

@@ -58,6 +58,9 @@ func (b *readBackend) ReportPositions(request *api.GetPositionsRequest) *api.Get
 		ErasureDeadlineMs:    uint64(time.Duration(b.config.ErasureDeadline).Milliseconds()),
 		Clock:                time.Now().UnixMicro(),
 	}
+	if !b.health.hasProblem(problemRegistryWithheld) {
+		response.RegistryRestrictionsHash = b.registry.GetVersion().GetRestrictions().ComputeHash()
+	}
 	shards := b.shards.Load()
 	var shardID entry.Hash
 	for index, prefix := range request.ShardIdPrefixes {

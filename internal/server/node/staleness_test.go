@@ -3,6 +3,7 @@ package node
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -10,7 +11,14 @@ import (
 )
 
 func TestReplicaRestartedWithAnEarlierClockServesNoRecordsWithoutAMajority(t *testing.T) {
-	c := startCluster(t, 3, nil)
+	t.Run("default limit", func(t *testing.T) { checkRestartWithEarlierClock(t, nil) })
+	t.Run("raised limit", func(t *testing.T) {
+		checkRestartWithEarlierClock(t, func(config *Config) { config.MaxStaleness = Duration(time.Hour) })
+	})
+}
+
+func checkRestartWithEarlierClock(t *testing.T, configure func(*Config)) {
+	c := startCluster(t, 3, configure)
 	restarted, writer := c.nodes[0], c.writers[testShard]
 	writer.appendEntry(newEventEntry("erased", "payload"))
 	c.checkReceipts(c.nodes, writer)

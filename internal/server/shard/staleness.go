@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 )
 
 // trackStaleness continues from the stored currentAt, in Unix microseconds, so that a restart does
@@ -12,7 +11,7 @@ import (
 func (s *Runner) trackStaleness(currentAt int64) {
 	if !s.name.IsRegistry() {
 		if s.env.MayHaveClockRegressed && s.store.GetPosition() > 0 && currentAt <= time.Now().UnixMicro() { // TrackShard discards a future time
-			currentAt = min(currentAt, time.Now().Add(-staleness.DefaultLimit).UnixMicro())
+			currentAt = min(currentAt, s.env.Staleness.GetExpiredTime().UnixMicro())
 		}
 		s.staleness = s.env.Staleness.TrackShard(s.name, time.UnixMicro(currentAt), func() uint64 { return s.GetApplied().Position })
 	}

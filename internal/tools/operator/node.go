@@ -158,7 +158,7 @@ func (o *Operator) SetDraining(ctx context.Context, name string, isDraining bool
 	return err
 }
 
-// RemoveNode removes a node that holds no replica. Its certificate then gives no access.
+// RemoveNode removes a node that holds no replica. Its certificate gives no access once WaitForRemoval succeeds.
 func (o *Operator) RemoveNode(ctx context.Context, name string) (entry.Node, error) {
 	state, node, err := o.findNode(ctx, name)
 	if err != nil {
