@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -48,9 +49,7 @@ func TestAllowlistAndRemovalFailUntilTheShardsReplicasApplyThem(t *testing.T) {
 	cluster.MustRun("", "node", "add", "nl", "nl-7", "--address", testutil.Must(cluster.Ports.AllocateAddress()), "--failure-domain", "g", "--directory", t.TempDir())
 	requireFailure := func(expectedText string, arguments ...string) {
 		t.Helper()
-		if result := cluster.Run("", arguments...); result.ExitCode != 1 || !strings.Contains(result.Stderr, expectedText) {
-			t.Fatalf("expected exit code 1 and %q: %s", expectedText, result)
-		}
+		cluster.RequireFailureAtTimeout(15*time.Second, harness.Failure{ExitCode: 1, Texts: []string{expectedText}}, "", arguments...)
 	}
 
 	cluster.GetNode(others[0]).Kill()

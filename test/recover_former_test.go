@@ -125,7 +125,10 @@ func TestRecoverDoesNotWaitForARemovedNode(t *testing.T) {
 	})
 	harness.WaitUntil(t, "the other shard resumes", func() bool { return f.Run("", "recover", "nl/ams", "--lost-node", f.lagging.Name).ExitCode == 0 })
 	receipts := appendForReceipts(t, f.Cluster, 20)
-	f.MustRun("", "node", "replace", "nl", f.outgoing.Name, "--with", f.incoming.Name)
+	// These are the steps of `node replace`, which would then wait for the lagging node.
+	countryOperator := &operator.Operator{Client: f.Client, Country: "nl"}
+	testutil.RequireNoError(t, countryOperator.DrainNode(harness.NewContext(t), f.outgoing.Name, f.incoming.Name))
+	testutil.Must(countryOperator.RemoveNode(harness.NewContext(t), f.outgoing.Name))
 	f.outgoing.Stop()
 	wipeNodes(t, f.current)
 	f.MustStart(f.current, f.lagging)
