@@ -48,21 +48,23 @@ func (h *RegistryHistory) replacesCopy(current *verifier.Registry, roots entry.R
 	return true, nil
 }
 
-// isEpochEndorsedBy reports whether roots, or an open set of current, signed an endorsement after the last epoch. Unlike
+// isEpochEndorsedBy reports whether roots, or an open set of current, signed an endorsement after an epoch above current's. A reader
+// could adopt the history up to there, and then continue it through any later epoch. Unlike
 // the root keys' other entries, an endorsement names the history, so it cannot be replayed on another.
-func (h *RegistryHistory) isEpochEndorsedBy(current *verifier.Registry, roots entry.Roots) (isEndorsed bool) {
+func (h *RegistryHistory) isEpochEndorsedBy(current *verifier.Registry, roots entry.Roots) bool {
+	var epochNumber uint64
 	for _, verified := range h.Batches {
 		for _, record := range verified.records {
 			switch e := record.Entry; {
 			case record.Rejected != nil:
 			case e.Kind == entry.KindEpoch:
-				isEndorsed = false
-			case e.Kind == entry.KindConfigure:
-				isEndorsed = isEndorsed || isEndorsementBy(e, current, roots)
+				epochNumber = e.Epoch.Number
+			case e.Kind == entry.KindConfigure && epochNumber > current.GetEpochNumber() && isEndorsementBy(e, current, roots):
+				return true
 			}
 		}
 	}
-	return isEndorsed
+	return false
 }
 
 func isEndorsementBy(e *entry.Entry, current *verifier.Registry, roots entry.Roots) bool {

@@ -33,10 +33,12 @@ function replayLog({ registry, log }: RegistryCopy) {
   return { roots: verifier.state.grants.get(0n), entries: accepted.map(({ data }) => decodeEntry(data)) };
 }
 
-/** Reports whether the root keys or an open set of `current` signed an endorsement after the last epoch of `other`. */
+/** Reports whether the root keys or an open set of `current` signed an endorsement in a later epoch of `other`. */
 function isEpochEndorsed(current: RegistryCopy, other: RegistryCopy): boolean {
   const [{ roots }, { entries }] = [replayLog(current), replayLog(other)];
-  const epochIndex = entries.map(({ fields }) => fields.kind).lastIndexOf("epoch");
+  const epochIndex = entries.findIndex(
+    ({ fields }) => fields.kind === "epoch" && fields.number > current.registry.epochNumber,
+  );
   return entries.slice(epochIndex + 1).some(({ fields, grant, signatures }) => {
     const change = fields.kind === "configure" ? fields.changes[0] : undefined;
     if (change?.type !== "endorseRegistry") return false;

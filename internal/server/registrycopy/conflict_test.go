@@ -88,7 +88,10 @@ func TestEpochOfRemovedNodesNeedsTheCurrentRootKeys(t *testing.T) {
 	if root, err := offerHistories(t, country, current, endorseWithRoots(recovered)); err != nil || root != recovered.GetHead().Root {
 		t.Fatalf("the copy has root %s and error %v, expected the endorsed recovery", root, err)
 	}
-	requireFork(t, country, current, recovered.Recover(recovered.GetPosition(), 2))
+	again := recovered.Recover(recovered.GetPosition(), 2)
+	if root, err := offerHistories(t, country, current, again); err != nil || root != again.GetHead().Root {
+		t.Fatalf("the copy has root %s and error %v, expected the continuation of the endorsed recovery", root, err)
+	}
 	newRoots := entry.NewRoots(1, logtest.NewSigner("new root").GetPublicKey())
 	current.Root.Append(entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: entry.RootGrant, Roots: newRoots}})
 	requireFork(t, country, current, recovered)

@@ -28,7 +28,8 @@ var replacementCases = []struct {
 	{"moved", "recovered", "fork_detected"},
 	{"moved", "recovered_and_moved", "fork_detected"},
 	{"moved", "endorsed_by_roots", "replaced"},
-	{"moved", "recovered_after_endorsement", "fork_detected"},
+	{"moved", "recovered_after_endorsement", "replaced"},
+	{"moved_after_endorsement", "recovered_after_endorsement", "fork_detected"},
 	{"moved_with_new_roots", "endorsed_by_roots", "fork_detected"},
 }
 
@@ -56,6 +57,17 @@ func recoverAndMoveRegistry(country logtest.Country) *logtest.Log {
 	return country.Registry
 }
 
+// moveEndorsedRegistry returns a recovered and endorsed history whose first replica set has ended afterwards.
+func moveEndorsedRegistry(country logtest.Country) *logtest.Log {
+	country.Registry = endorseWithRoots(country.Registry.Recover(1, 1))
+	country.Registry.Country = &country
+	node, signer := logtest.NewNode("nl", 98, "other.invalid:7400")
+	country.Configure(entry.PutNode{Node: node}, entry.AddReplicaSet{Shard: country.Registry.Name, Nodes: []uint16{node.Number}, StartPosition: 3})
+	country.Configure(entry.EndReplicaSet{Shard: country.Registry.Name, EndPosition: 4})
+	country.NodeSigners = []*entry.Signer{signer}
+	return endorseWithRoots(country.Registry)
+}
+
 func TestOnlyTheOpenSetOrTheRootKeysOfACopyReplaceIt(t *testing.T) {
 	t.Parallel()
 	country := logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl")
@@ -63,6 +75,7 @@ func TestOnlyTheOpenSetOrTheRootKeysOfACopyReplaceIt(t *testing.T) {
 		"unmoved":                     appendCheckpoints(country.Registry.Fork(1), 1),
 		"moved":                       moveRegistry(country),
 		"moved_with_new_roots":        moveRegistry(country),
+		"moved_after_endorsement":     moveEndorsedRegistry(*country),
 		"recovered":                   country.Registry.Recover(1, 1),
 		"recovered_and_moved":         recoverAndMoveRegistry(*country),
 		"endorsed_by_roots":           endorseWithRoots(country.Registry.Recover(1, 1)),
