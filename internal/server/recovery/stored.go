@@ -15,6 +15,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+const maxReadAttemptCount = 8
+
 // storedHistories is what the object store alone holds of a shard.
 type storedHistories struct {
 	StoreContent
@@ -35,8 +37,29 @@ func (s *StoreContent) readOwner(ctx context.Context, bucket objectstore.Bucket,
 	}
 }
 
+// addUntilStable adds the histories that read finds. A running owner deletes listed chunks and starts, so it
+// repeats a read that has met an unusable object while the chunks changed.
+func (s *storedHistories) addUntilStable(ctx context.Context, location archive.Location, read func(*storedHistories) error) error {
+	for attempt := 1; ; attempt++ {
+		var found storedHistories
+		before, _ := location.ListChunkEnds(ctx) // read reports a failure.
+		err := read(&found)
+		if err == nil && len(found.Unusable) > 0 && attempt < maxReadAttemptCount {
+			if after, err := location.ListChunkEnds(ctx); err == nil && !slices.EqualFunc(before, after, func(a, b batch.Anchor) bool { return a.ChainHash == b.ChainHash }) {
+				continue
+			}
+		}
+		s.Histories, s.extensions, s.Unusable = found.Histories, found.extensions, append(s.Unusable, found.Unusable...)
+		return err
+	}
+}
+
 // addRegistryHistories verifies each registry at location from its genesis.
 func (s *storedHistories) addRegistryHistories(ctx context.Context, location archive.Location, trustedSets []entry.Hash) error {
+	return s.addUntilStable(ctx, location, func(found *storedHistories) error { return found.readRegistryHistories(ctx, location, trustedSets) })
+}
+
+func (s *storedHistories) readRegistryHistories(ctx context.Context, location archive.Location, trustedSets []entry.Hash) error {
 	if err := objectstore.CheckCountry(ctx, location.Bucket, location.Shard.GetCountry()); err != nil {
 		return fmt.Errorf("%w: %w", storage.ErrObjectStore, err)
 	}
@@ -66,6 +89,10 @@ func (s *storedHistories) addRegistryHistories(ctx context.Context, location arc
 func (s *storedHistories) addShardHistories(ctx context.Context, input Input) error {
 	c := &collector{Input: Input{Store: input.Store, VerifyHead: input.VerifyHead}, ignoresLocalRecords: true}
 	c.Request.Shard = input.Request.Shard
+	return s.addUntilStable(ctx, c.getLocation(), func(found *storedHistories) error { return found.readShardHistories(ctx, c) })
+}
+
+func (s *storedHistories) readShardHistories(ctx context.Context, c *collector) error {
 	starts, err := c.getLocation().ListStarts(ctx)
 	if err != nil {
 		return err
@@ -97,7 +124,10 @@ func (s *storedHistories) addHistoriesFrom(ctx context.Context, c *collector, st
 	if len(histories) == 0 && start.Position > 0 {
 		err = fmt.Errorf("no usable records follow object %s: %w", start.Name, cmp.Or(err, errAnotherHistory))
 		s.Unusable = append(s.Unusable, archive.UnusableObject{LastPosition: start.Position, Err: err})
-		s.addHistoriesFrom(ctx, c, archive.Start{})
+		// A start that is gone has a successor, which the next attempt reads.
+		if starts, _ := c.getLocation().ListStarts(ctx); slices.ContainsFunc(starts, func(listed archive.Start) bool { return listed.Name == start.Name }) {
+			s.addHistoriesFrom(ctx, c, archive.Start{})
+		}
 		return
 	}
 	s.Unusable = append(s.Unusable, unusable...)

@@ -222,3 +222,47 @@ func TestRestoreWithAnyDamagedObjectIsCompleteOrNamesItsLoss(t *testing.T) {
 		t.Fatal("no damage caused a refusal")
 	}
 }
+
+// advancingBucket calls advance before each request.
+type advancingBucket struct {
+	objectstore.Bucket
+	advance func()
+}
+
+func (b advancingBucket) List(ctx context.Context, prefix string) ([]objectstore.Object, error) {
+	b.advance()
+	return b.Bucket.List(ctx, prefix)
+}
+
+func (b advancingBucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	b.advance()
+	return b.Bucket.ReadRange(ctx, name, offset, length)
+}
+
+func TestRestoreSucceedsWhenTheOwnerSealsASegmentBeforeAnyOfItsRequests(t *testing.T) {
+	t.Parallel()
+	const storedPosition = archivedPosition + 5
+	history := appendEventsThrough(newArchivedHistory(t), archivedPosition+segmentLength+5)
+	for requestIndex, hasAdvanced := 0, true; hasAdvanced; requestIndex++ {
+		bucket := uploadHistories(t)
+		owner := startArchivingNode(t, history, bucket)
+		uploadThrough := func(position uint64) {
+			owner.storeThrough(position)
+			testutil.RequireNoError(t, owner.uploader.UploadThrough(t.Context(), position))
+		}
+		uploadThrough(storedPosition)
+		var mutex sync.Mutex
+		requestCount := 0
+		n, err := restoreFromStore(t, history, advancingBucket{bucket, func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if requestCount++; requestCount == requestIndex+1 {
+				uploadThrough(history.GetPosition())
+			}
+		}}, nil)
+		if err != nil || n.shard.GetPosition() < storedPosition {
+			t.Fatalf("the owner advanced before request %d, and the restore returned %v or ends before position %d", requestIndex, err, storedPosition)
+		}
+		hasAdvanced = requestCount > requestIndex
+	}
+}
