@@ -37,3 +37,20 @@ func TestRegistryRecoveryWithALostReplicaWaitsForEveryCopy(t *testing.T) {
 	cluster.MustStart(replicas[:2]...)
 	waitForRecoverRefusal(t, cluster, "--lost-node "+others[0].Name, "nl/_registry", "--lost-node", replicas[2].Name)
 }
+
+func TestRecoverAsksForALossThatAnOldImageAndALostDiskMayHide(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	rebooted, emptied := cluster.Nodes[0], cluster.Nodes[1]
+	rebooted.Stop()
+	restoreImage := saveImage(t, rebooted.DataDirectory)
+	cluster.MustStart(rebooted)
+	cluster.MustRun("", "status", "--wait")
+	saveOnTwoNodes(t, cluster)
+	restoreImage()
+	testutil.RequireNoError(t, rebooted.SimulateReboot())
+	wipeNodes(t, emptied)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "if one of those disks is an old image", "nl/rtm")
+	cluster.RecoverWithLoss("nl/rtm").RequireExitCode(t, 0)
+}

@@ -34,6 +34,9 @@ It refuses if it cannot rule out the loss of a receipt, and names the flag that 
                        given. Give the backup's heads, and all newer ones that consumers have saved.
   --accept-loss-after  The same, if you have no head. The refusal names the position.
 
+The log may end in entries that are not known to be committed. They are kept, but a lost node may have held
+others at their positions. The refusal and the plan name the position through which every receipt is kept.
+
 A lost revocation makes its key valid again, so the command first names the grants to review.
 A head that the shard does not reach, or whose shard is gone, makes it exit with 5.`,
 		Example: "  chainlog recover 'nl/*'",
@@ -72,22 +75,23 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 				}
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-				err := errors.Join(client.MapShards(shards, func(shard entry.ShardName) error {
+				failures := client.MapShards(shards, func(shard entry.ShardName) error {
 					if isDryRun {
 						return app.printRecoveryPlan(ctx, countryOperator, shard, getOptions(shard))
 					}
 					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard))
-				})...)
-				if err != nil || isDryRun || !slices.Contains(shards, entry.ShardName(countryOperator.Country)) {
-					return err
+				})
+				// The nodes do this too, but later, and only with a split that is still valid.
+				if index := slices.Index(shards, entry.ShardName(countryOperator.Country)); index >= 0 && failures[index] == nil && !isDryRun {
+					failures = append(failures, countryOperator.RepeatLostSplits(ctx))
 				}
-				return countryOperator.RepeatLostSplits(ctx)
+				return errors.Join(failures...)
 			})
 		},
 	}
 	command.Flags().StringArrayVar(&headPaths, "head", nil, "a signed head, or a directory of them, at `PATH`; may be repeated")
 	command.Flags().StringSliceVar(&lostNodes, "lost-node", nil, "accept the loss of the entries that only `NODE` holds; may be repeated")
-	command.Flags().StringToInt64Var(&acceptedPositions, "accept-loss-after", nil, "accept the loss of the receipts after `SHARD=POSITION`; may be repeated")
+	command.Flags().StringToInt64Var(&acceptedPositions, "accept-loss-after", nil, "resume with the log that ends at `SHARD=POSITION`, and accept the loss of the receipts that it lacks; may be repeated")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the plan and the grants to review, and change nothing")
 	return command
 }
@@ -129,7 +133,7 @@ func (app *application) recoverShard(ctx context.Context, countryOperator *opera
 	options.OnApplied = func(applied operator.RecoveryPlan) { plan = &applied }
 	nodeName, err := countryOperator.RecoverShard(ctx, shard, options)
 	if nodeName != "" {
-		grants = app.reviewResumedGrants(ctx, countryOperator, shard, nodeName, grants)
+		grants = app.reviewResumedGrants(ctx, countryOperator, shard, nodeName, plan, grants)
 	}
 	if err == nil {
 		err = countryOperator.CheckKnownHeads(ctx, shard, options.KnownHeads)

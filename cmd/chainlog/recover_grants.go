@@ -32,8 +32,12 @@ func (app *application) reviewGrants(shard entry.ShardName, review operator.Gran
 
 // reviewResumedGrants returns the grants with which shard has resumed on nodeName, and names them unless they equal
 // earlierGrants. They can differ if the recovery has discarded applied records or adopted salvaged ones.
-func (app *application) reviewResumedGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, nodeName string, earlierGrants []reviewedGrant) []reviewedGrant {
-	review, err := countryOperator.ReviewResumedGrants(ctx, shard, nodeName)
+func (app *application) reviewResumedGrants(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, nodeName string, plan *operator.RecoveryPlan, earlierGrants []reviewedGrant) []reviewedGrant {
+	var resumedPosition uint64
+	if plan != nil {
+		resumedPosition = plan.Position
+	}
+	review, err := countryOperator.ReviewResumedGrants(ctx, shard, nodeName, resumedPosition)
 	if err != nil {
 		app.printNotice("%[1]s has resumed, but its grants to review may be incomplete; run 'chainlog grants %[1]s': %[2]v", shard, err)
 		return earlierGrants

@@ -155,10 +155,53 @@ func TestRehearsedUpgradeOnlyReadsTheStoreThoughItsRecoveryReadNoOwner(t *testin
 	record, expected := testutil.Must(os.ReadFile(recordPath)), listStoreFiles(t, store)
 	// An empty record gives the recovery the same zero owner as a failed or timed out read.
 	testutil.RequireNoError(t, os.Truncate(recordPath, 0))
+	setStoreURL(t, cluster, getStoreURL(cluster)+readOnlyParameter)
 	recoverFromBackup(t, cluster, backup)
 	testutil.RequireNoError(t, os.WriteFile(recordPath, record, 0o600))
+	setStoreURL(t, cluster, strings.TrimSuffix(getStoreURL(cluster), readOnlyParameter))
+	cluster.MustStart(cluster.Nodes...)
 	cluster.MustRun("", "upgrade", "finalize", "nl")
 	requireReadOnlyStore(t, cluster, store, expected)
+}
+
+const readOnlyParameter = "?access=read-only"
+
+// setStoreURL stops the nodes, and changes their object_store.
+func setStoreURL(t *testing.T, cluster *harness.Cluster, storeURL string) {
+	t.Helper()
+	previousURL := getStoreURL(cluster)
+	for _, process := range cluster.Nodes {
+		process.Stop()
+		content := string(testutil.Must(os.ReadFile(getConfigPath(process))))
+		testutil.RequireNoError(t, os.WriteFile(getConfigPath(process), []byte(strings.Replace(content, previousURL, storeURL, 1)), 0o600))
+	}
+}
+
+func TestRecoveryWithoutAnEpochNeedsAReadOnlyStore(t *testing.T) {
+	t.Parallel()
+	store, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store, FeatureLevel: entry.FeatureLevelInitial})
+	cluster.MustRun(oldEvents, "append", shard)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	waitUntilArchived(t, cluster, shard, "nl/_registry")
+	wipeNodes(t, cluster.Nodes...)
+	expected := listStoreFiles(t, store)
+	cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0]))
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, backup, "nodes nl-1,nl-2,nl-3 would change the object store")
+
+	setStoreURL(t, cluster, getStoreURL(cluster)+readOnlyParameter)
+	cluster.MustStart(cluster.Nodes...)
+	recoverCountry(t, cluster, backup)
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.Run("", "compact", shard).RequireExitCode(t, 3)
+	if actual := listStoreFiles(t, store); !slices.Equal(actual, expected) {
+		t.Fatalf("the store has the files %q, expected %q", actual, expected)
+	}
+
+	setStoreURL(t, cluster, strings.TrimSuffix(getStoreURL(cluster), readOnlyParameter))
+	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "compact", shard)
 }
 
 // recoverFromBackup gives up what the store has beyond backup.

@@ -95,23 +95,32 @@ func TestRestoreFromS3AppendsBeforeItReadsTheHistory(t *testing.T) {
 	}
 }
 
+// prepareNewNodes returns a topology in directory with a node in each of failureDomains, and the arguments of its restore, with one root key.
+func prepareNewNodes(t *testing.T, former *harness.Cluster, storeURL, namePrefix string, failureDomains ...string) (directory string, _ provision.Topology, arguments []string) {
+	t.Helper()
+	directory, topology := t.TempDir(), provision.Topology{Country: "nl"}
+	for i, domain := range failureDomains {
+		topology.Nodes = append(topology.Nodes, provision.NodeSpec{Name: fmt.Sprint(namePrefix, i), Address: testutil.Must(former.Ports.AllocateAddress()), FailureDomain: domain})
+	}
+	topologyPath := filepath.Join(directory, "topology.json")
+	testutil.RequireNoError(t, fileutil.WriteJSON(topologyPath, topology, 0o600))
+	return directory, topology, []string{
+		"restore", "--from-store", storeURL, "--topology", topologyPath, "--directory", directory, "--trust", former.TrustPath, "--root-key-file", former.RootKeyPaths[0],
+	}
+}
+
 // restoreOntoNewNodes returns a running and recovered country with new node keys.
 func restoreOntoNewNodes(t *testing.T, former *harness.Cluster, storeURL, namePrefix string) *harness.Cluster {
 	t.Helper()
-	directory, topology := t.TempDir(), provision.Topology{Country: "nl"}
+	directory, topology, arguments := prepareNewNodes(t, former, storeURL, namePrefix, "a", "b", "c")
+	configPath := filepath.Join(directory, "config.json")
 	var seeds []string
-	for i := range former.Nodes {
-		seeds = append(seeds, testutil.Must(former.Ports.AllocateAddress()))
-		topology.Nodes = append(topology.Nodes, provision.NodeSpec{Name: fmt.Sprint(namePrefix, i), Address: seeds[i], FailureDomain: fmt.Sprint("site-", i)})
-	}
-	topologyPath, configPath := filepath.Join(directory, "topology.json"), filepath.Join(directory, "config.json")
-	testutil.RequireNoError(t, fileutil.WriteJSON(topologyPath, topology, 0o600))
-	arguments := []string{"restore", "--from-store", storeURL, "--topology", topologyPath, "--directory", directory, "--trust", former.TrustPath, "--root-key-file", former.RootKeyPaths[0]}
 	if result := harness.Run(t, "", arguments...); !strings.Contains(result.Stderr, "the registry refuses the new nodes") {
 		t.Fatalf("expected a refusal of one root key: %s", result)
 	}
 	harness.Run(t, "", append(arguments, "--root-key-file", former.RootKeyPaths[1])...).RequireExitCode(t, 0)
 	for _, spec := range topology.Nodes {
+		seeds = append(seeds, spec.Address)
 		nodeConfigPath := filepath.Join(provision.GetNodeDirectory(directory, "nl", spec.Name), provision.NodeConfigFileName)
 		config := testutil.Must(node.LoadConfig(nodeConfigPath))
 		config.MarkerDirectory = t.TempDir()
@@ -147,8 +156,23 @@ func TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys(t *testing.T) {
 	production.MustRun(`{"key":"last","type":"scanned","payload":"MARKER-last"}`, "append", shard)
 	production.MustRun("", "compact", shard)
 	waitUntilArchived(t, production, shard)
+	_, _, arguments := prepareNewNodes(t, production, getStoreURL(production), "refused-", "a", "b", "c")
+	requireRefusal(t, harness.Run(t, "", append(arguments, "--root-key-file", production.RootKeyPaths[1])...), "stop the former nodes first")
+	for _, process := range production.Nodes {
+		process.Stop()
+	}
 	restored := restoreOntoNewNodes(t, production, getStoreURL(production), "restored-")
+	production.MustStart(production.Nodes...)
+	production.MustFindLeader(shard)
+	requireRefusal(t, restored.Run("", "store", "take-over", "nl/*"), "stop the former nodes first")
+	// Paused nodes stand for those that the new ones cannot reach.
+	for _, process := range production.Nodes {
+		testutil.RequireNoError(t, process.Pause())
+	}
 	restored.MustRun("", "store", "take-over", "nl/*")
+	for _, process := range production.Nodes {
+		testutil.RequireNoError(t, process.Resume())
+	}
 	restored.MustRun(`{"key":"new","type":"scanned"}`, "append", shard)
 	requireOutput(t, restored.MustRun("", "history", shard, "kept"), "MARKER-kept")
 	requireOutput(t, restored.MustRun("", "history", shard, "last"), "MARKER-last")
@@ -167,6 +191,21 @@ func TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys(t *testing.T) {
 	// The operator reverses a mistaken handover.
 	production.MustRun("", "store", "take-over", "nl/*")
 	production.MustRun(`{"key":"resumed","type":"scanned"}`, "append", shard)
+}
+
+func TestRestoreRefusesATopologyThatPutsAMajorityInOneFailureDomain(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4, ObjectStore: "file://" + t.TempDir()})
+	waitUntilArchived(t, cluster, shard, "nl/_registry")
+	_, _, arguments := prepareNewNodes(t, cluster, getStoreURL(cluster)+"?access=read-only", "new-", "a", "a", "b", "c")
+	requireRefusal(t, harness.Run(t, "", append(arguments, "--root-key-file", cluster.RootKeyPaths[1])...), "failure domain a would hold 2 of 3 replicas")
+}
+
+func requireRefusal(t *testing.T, result harness.Result, expected string) {
+	t.Helper()
+	if !strings.Contains(result.RequireExitCode(t, 3).Stderr, expected) {
+		t.Fatalf("expected a refusal with %q: %s", expected, result)
+	}
 }
 
 func waitUntilSuperseded(t *testing.T, cluster *harness.Cluster) {

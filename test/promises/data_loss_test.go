@@ -203,7 +203,8 @@ func TestRecoverKeepsEveryReceiptAfterARebootWithACorruptLog(t *testing.T) {
 	f.MustStart(f.Nodes...)
 	f.expectAvailability(f.Nodes...)
 	harness.WaitUntil(t, "status names recover", func() bool { return strings.Contains(f.Run("", "status").Stdout, "chainlog recover") })
-	f.MustRun("", "recover", "nl/*")
+	// The other disks may be old images, so recover asks for a loss, although the check below finds none.
+	f.RecoverWithLoss("nl/*").RequireExitCode(t, 0)
 	f.waitUntilHealthy()
 	requireNoViolation(t, f.finishHistory(), "saved", "outages")
 }

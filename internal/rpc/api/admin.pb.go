@@ -107,8 +107,10 @@ type GetStatusResponse struct {
 	LacksObjectStore bool `protobuf:"varint,45,opt,name=lacks_object_store,json=lacksObjectStore,proto3" json:"lacks_object_store,omitempty"`
 	// True if the node has a `second_object_store`. Earlier releases omit it.
 	HasSecondObjectStore *bool `protobuf:"varint,46,opt,name=has_second_object_store,json=hasSecondObjectStore,proto3,oneof" json:"has_second_object_store,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// True if the node has an `object_store` without `access=read-only`.
+	HasWritableObjectStore bool `protobuf:"varint,56,opt,name=has_writable_object_store,json=hasWritableObjectStore,proto3" json:"has_writable_object_store,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -249,6 +251,13 @@ func (x *GetStatusResponse) GetLacksObjectStore() bool {
 func (x *GetStatusResponse) GetHasSecondObjectStore() bool {
 	if x != nil && x.HasSecondObjectStore != nil {
 		return *x.HasSecondObjectStore
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetHasWritableObjectStore() bool {
+	if x != nil {
+		return x.HasWritableObjectStore
 	}
 	return false
 }
@@ -1408,9 +1417,11 @@ type RecoveryPlan struct {
 	Position  uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	ChainHash []byte `protobuf:"bytes,2,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
 	// Descriptions of what the node repairs, adds and gives up.
-	Steps         []string `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Steps []string `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Every receipt through this position is kept. Later entries of the log are not known to be committed.
+	CommittedPosition uint64 `protobuf:"varint,4,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -1462,6 +1473,13 @@ func (x *RecoveryPlan) GetSteps() []string {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *RecoveryPlan) GetCommittedPosition() uint64 {
+	if x != nil {
+		return x.CommittedPosition
+	}
+	return 0
 }
 
 type PlanRecoveryRequest struct {
@@ -1789,8 +1807,10 @@ type ListLiveGrantsRequest struct {
 	FromPosition uint64 `protobuf:"varint,2,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
 	// Wait until the replica has applied the genesis and the whole log with which Recover resumed it.
 	WaitUntilResumed bool `protobuf:"varint,3,opt,name=wait_until_resumed,json=waitUntilResumed,proto3" json:"wait_until_resumed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With wait_until_resumed, the end of the recovered log, or 0. A replica that has applied it need not serve.
+	ResumedPosition uint64 `protobuf:"varint,5,opt,name=resumed_position,json=resumedPosition,proto3" json:"resumed_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListLiveGrantsRequest) Reset() {
@@ -1842,6 +1862,13 @@ func (x *ListLiveGrantsRequest) GetWaitUntilResumed() bool {
 		return x.WaitUntilResumed
 	}
 	return false
+}
+
+func (x *ListLiveGrantsRequest) GetResumedPosition() uint64 {
+	if x != nil {
+		return x.ResumedPosition
+	}
+	return 0
 }
 
 type ListLiveGrantsResponse struct {
@@ -1905,7 +1932,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xd9\x05\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\x94\x06\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
@@ -1924,7 +1951,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\rfeature_level\x18* \x01(\rR\ffeatureLevel\x12F\n" +
 	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClients\x12,\n" +
 	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStore\x12:\n" +
-	"\x17has_second_object_store\x18. \x01(\bH\x00R\x14hasSecondObjectStore\x88\x01\x01B\x1a\n" +
+	"\x17has_second_object_store\x18. \x01(\bH\x00R\x14hasSecondObjectStore\x88\x01\x01\x129\n" +
+	"\x19has_writable_object_store\x188 \x01(\bR\x16hasWritableObjectStoreB\x1a\n" +
 	"\x18_has_second_object_storeJ\x04\b\n" +
 	"\x10\v\"n\n" +
 	"\x0eOutdatedClient\x12\x1d\n" +
@@ -2012,12 +2040,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12_accept_loss_after\"g\n" +
 	"\x0fRecoverResponse\x12%\n" +
 	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\x12-\n" +
-	"\x04plan\x18- \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\"_\n" +
+	"\x04plan\x18- \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\"\x8e\x01\n" +
 	"\fRecoveryPlan\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x02 \x01(\fR\tchainHash\x12\x14\n" +
-	"\x05steps\x18\x03 \x03(\tR\x05steps\"s\n" +
+	"\x05steps\x18\x03 \x03(\tR\x05steps\x12-\n" +
+	"\x12committed_position\x18\x04 \x01(\x04R\x11committedPosition\"s\n" +
 	"\x13PlanRecoveryRequest\x127\n" +
 	"\brecovery\x18\x01 \x01(\v2\x1b.chainlog.v1.RecoverRequestR\brecovery\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"\x9f\x01\n" +
@@ -2035,11 +2064,12 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\"4\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x97\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xc2\x01\n" +
 	"\x15ListLiveGrantsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12,\n" +
-	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumedJ\x04\b\x04\x10\x05R\x0fprefix_position\"L\n" +
+	"\x12wait_until_resumed\x18\x03 \x01(\bR\x10waitUntilResumed\x12)\n" +
+	"\x10resumed_position\x18\x05 \x01(\x04R\x0fresumedPositionJ\x04\b\x04\x10\x05R\x0fprefix_position\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants2\xf6\x06\n" +

@@ -44,6 +44,7 @@ const (
 	problemRecordsQuarantined  = "records_quarantined"
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
 	problemRegistryFork        = "registry_fork"
+	problemSplitMissing        = "split_missing"
 	problemRegistryWithheld    = "registry_withheld"
 	problemReplicaNotOpen      = "replica_not_open"
 	problemStoreOmitted        = "store_omitted"
@@ -65,6 +66,7 @@ var remedies = map[string]string{
 	problemRecordsQuarantined:  "it may be the last copy of the receipts that a recovery or a fork gave up; the node may keep running while you move it",
 	problemRegistryCopyCorrupt: "restart this node, which then reads the registry again",
 	problemRegistryFork:        "no epoch decides between the two histories; find the valid one with a recent head, then save and replace the disks of the nodes with the other",
+	problemSplitMissing:        "the node retries by itself; if the shard refuses the split, run `chainlog shard create` for that port with an operator's key",
 	problemRegistryWithheld:    "a recovery gave up those records; endorse it if the message asks for that, or else save this disk and replace it once the other replicas of its shards are current",
 	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",
 	problemStoreOmitted:        "add the store to this node, or retire it; see docs/object-store.md",

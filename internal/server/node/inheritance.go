@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -24,6 +25,37 @@ func (n *Node) fetchInheritance(ctx context.Context, port registry.ShardDefiniti
 	if err != nil {
 		return source, err
 	}
+	return fetchInheritanceAfter(ctx, logClient, countryShard, splitPosition, knownState)
+}
+
+// previewInheritance applies to the pending port's state what it will inherit, if its country's shard has the split already.
+// Any other port inherits the present grants.
+func (n *Node) previewInheritance(ctx context.Context, port registry.ShardDefinition, state *verifier.Verifier) error {
+	logClient, err := n.getLogClient()
+	if err != nil {
+		return err
+	}
+	countryShard := entry.ShardName(port.Name.GetCountry())
+	splitPosition, err := findSplit(ctx, logClient, countryShard, port)
+	if err != nil || splitPosition == 0 {
+		return err
+	}
+	source, err := fetchInheritanceAfter(ctx, logClient, countryShard, splitPosition, nil)
+	if err != nil {
+		return err
+	}
+	entries, err := verifier.BuildInheritance(source)
+	timestamp := max(state.GetTimestamp(), time.Now().UnixMicro())
+	for _, prepared := range verifier.Prepare(port.ID, entries) {
+		// As in the import, the entries that state has already are refused.
+		if resolved, refusal := state.ResolveInherit(&prepared, timestamp); refusal == nil {
+			state.Apply(resolved, timestamp)
+		}
+	}
+	return err
+}
+
+func fetchInheritanceAfter(ctx context.Context, logClient *client.Client, countryShard entry.ShardName, splitPosition uint64, knownState []byte) (source verifier.InheritanceSource, _ error) {
 	checkpoint, err := fetchNextCheckpoint(ctx, logClient, countryShard, splitPosition)
 	if err != nil {
 		return source, err
@@ -47,12 +79,19 @@ func (n *Node) fetchInheritance(ctx context.Context, port registry.ShardDefiniti
 	return source, nil
 }
 
-// findOrSubmitSplit returns the position of the port's split in countryShard.
-func findOrSubmitSplit(ctx context.Context, logClient *client.Client, countryShard entry.ShardName, port registry.ShardDefinition) (uint64, error) {
+// findSplit returns the position of the port's split in countryShard, or 0.
+func findSplit(ctx context.Context, logClient *client.Client, countryShard entry.ShardName, port registry.ShardDefinition) (uint64, error) {
 	for record, err := range logClient.FindRecords(ctx, countryShard, client.Query{Kind: entry.KindSplit, AllowIncomplete: true}) {
 		if err != nil || record.Entry.Split.PortID == port.ID {
 			return record.Position, err
 		}
+	}
+	return 0, nil
+}
+
+func findOrSubmitSplit(ctx context.Context, logClient *client.Client, countryShard entry.ShardName, port registry.ShardDefinition) (uint64, error) {
+	if position, err := findSplit(ctx, logClient, countryShard, port); position != 0 || err != nil {
+		return position, err
 	}
 	result := logClient.Submit(ctx, countryShard, port.PlannedSplit)[0]
 	if result.Err != nil {

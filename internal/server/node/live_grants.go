@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,8 +26,8 @@ func (s *adminService) ListLiveGrants(ctx context.Context, request *connect.Requ
 	if request.Msg.WaitUntilResumed {
 		ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
 		defer cancel()
-		if !hosted.WaitUntilServing(ctx) {
-			return nil, entry.Errorf(entry.CodeNotReady, "the replica of %s has not applied its log within %s", hosted.GetName(), resumeTimeout)
+		if err := hosted.WaitUntilResumed(ctx, request.Msg.ResumedPosition); err != nil {
+			return nil, fmt.Errorf("after %s: %w", resumeTimeout, err)
 		}
 	}
 	grants, position := hosted.ListLiveGrants()

@@ -354,7 +354,7 @@ func (n *Node) startServing(ctx context.Context) error {
 		return err
 	}
 	close(isOpen)
-	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runEpochRenewal, n.runRegistryCopying, n.runAbandonmentChecks, n.runRegistryCopyChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
+	for _, task := range []func(context.Context) error{follower.run, n.runAnnouncements, n.runRevocationPolling, n.runSplitRepair, n.runEpochRenewal, n.runRegistryCopying, n.runAbandonmentChecks, n.runRegistryCopyChecks, n.runHealthChecks, n.runLogErasure, n.runObjectListing, n.runSnapshotCopying, n.runBallastCreation} {
 		n.startTask(task)
 	}
 	for _, run := range []func(context.Context){n.reads.Run, n.env.Log.Run, n.collector.Run} {

@@ -34,6 +34,9 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 		return nil, nil, err
 	}
 	request.Epoch = n.planEpoch(ctx, hosted, statuses, request)
+	if err := n.checkStoreAccess(statuses, request); err != nil {
+		return nil, nil, err
+	}
 	request.DefersInheritedEntries = request.Epoch != nil || version.GetFeatureLevel() >= entry.KindEpoch.GetFeatureLevel()
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return nil, nil, err

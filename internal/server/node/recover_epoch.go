@@ -3,11 +3,42 @@ package node
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
+
+func acceptsLoss(request replica.RecoveryRequest) bool {
+	return request.AcceptsLossAfterHeads || request.AcceptLossAfter != nil || len(request.LostNodes) > 0
+}
+
+// checkStoreAccess fails if request starts a history that may change the object store, although no epoch tells it from the owner's.
+func (n *Node) checkStoreAccess(statuses nodeStatuses, request replica.RecoveryRequest) error {
+	if request.Epoch != nil || !acceptsLoss(request) {
+		return nil
+	}
+	var names []string
+	if n.hasWritableStore() {
+		names = append(names, n.config.Name)
+	}
+	for _, status := range statuses {
+		if status.GetHasWritableObjectStore() {
+			names = append(names, status.NodeName)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return entry.Errorf(entry.CodeUnsafeChange, "at feature level 1 a recovery records no epoch, so nodes %s would change the object store as its owner, also in a rehearsal; "+
+		"add access=read-only to their object_store, restart them and run recover again. Unless this is a rehearsal, remove that parameter afterwards", strings.Join(slices.Sorted(slices.Values(names)), ","))
+}
+
+func (n *Node) hasWritableStore() bool {
+	return n.objects != nil && !objectstore.IsReadOnly(n.config.ObjectStore)
+}
 
 // planEpoch returns the epoch that records a recovery of hosted, or nil if the operator's request accepts no
 // loss or the country's readers may not know epochs.
@@ -16,7 +47,7 @@ func (n *Node) planEpoch(ctx context.Context, hosted *hostedShard, statuses node
 	// The epoch is also the registry's entry.FenceReplicaSets.
 	definition, _ := version.GetShard(hosted.GetName())
 	needsFence := definition.Name.IsRegistry() && len(definition.ListOpenSets()) > 1
-	if !needsFence && !request.AcceptsLossAfterHeads && request.AcceptLossAfter == nil && len(request.LostNodes) == 0 {
+	if !needsFence && !acceptsLoss(request) {
 		return nil
 	}
 	knownNumber := hosted.GetEpochNumber()

@@ -19,6 +19,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+// inheritancePreviewTimeout bounds a dry run's wait for a country's shard, which may need a recovery too.
+const inheritancePreviewTimeout = 10 * time.Second
+
 // prepareRecovery returns the arguments of hosted's Recover and PlanRecovery. A registry must reach the head of the node's copy.
 func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (_ *replica.RecoveryRequest, evidence recovery.NodeEvidence, _ error) {
 	request, statuses, err := n.buildRecoveryRequest(ctx, hosted, message)
@@ -37,12 +40,19 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 	return request, evidence, err
 }
 
-// checkPeerStores fails if this node has no object store, but another has. Nodes of feature level 1 do not report that.
+// checkPeerStores fails if another node has more object stores than this one. Nodes of feature level 1 do not report theirs.
 func (n *Node) checkPeerStores(statuses nodeStatuses) error {
 	for _, number := range slices.Sorted(maps.Keys(statuses)) {
-		if status := statuses[number]; n.objects == nil && status.GetMaxFeatureLevel() > uint32(entry.FeatureLevelInitial) && !status.LacksObjectStore {
-			return fmt.Errorf("node %s has an object_store, which node.json of %s lacks; add it there and restart that node", status.NodeName, n.config.Name)
+		var setting string
+		switch status := statuses[number]; {
+		case n.objects == nil && status.GetMaxFeatureLevel() > uint32(entry.FeatureLevelInitial) && !status.LacksObjectStore:
+			setting = "an object_store"
+		case n.config.SecondObjectStore == "" && status.GetHasSecondObjectStore():
+			setting = "a second_object_store"
+		default:
+			continue
 		}
+		return fmt.Errorf("node %s has %s, which node.json of %s lacks; add it there and restart that node", statuses[number].NodeName, setting, n.config.Name)
 	}
 	return nil
 }
@@ -61,15 +71,24 @@ func (s *adminService) PlanRecovery(ctx context.Context, message *connect.Reques
 	if plan == nil {
 		return nil, refusal
 	}
-	response, state := &api.PlanRecoveryResponse{Plan: encodeRecoveryPlan(plan)}, plan.GetVerifier()
+	response := &api.PlanRecoveryResponse{Plan: encodeRecoveryPlan(plan)}
 	if refusal != nil {
 		response.Refusal = refusal.Error()
 	}
+	definition, _ := s.registry.GetVersion().GetShard(hosted.GetName())
+	state := verifier.New(definition.ID)
 	if plan.Position == 0 {
 		// A shard that resumes empty appends its genesis first.
-		definition, _ := s.registry.GetVersion().GetShard(hosted.GetName())
-		state = verifier.New(definition.ID)
 		state.Apply(&verifier.Prepare(definition.ID, [][]byte{definition.Genesis})[0], time.Now().UnixMicro())
+	} else if state, err = verifier.Restore(plan.GetVerifier().EncodeState()); err != nil {
+		return nil, err
+	}
+	if state.GetInheritance().IsPending {
+		ctx, cancel := context.WithTimeout(ctx, inheritancePreviewTimeout)
+		defer cancel()
+		if err := (*Node)(s).previewInheritance(ctx, definition, state); err != nil {
+			response.Plan.Steps = append(response.Plan.Steps, fmt.Sprintf("inherit the grants of the split again, which are not listed, because shard %s does not give them: %v", definition.Name.GetCountry(), err))
+		}
 	}
 	grants, _ := shard.ListLiveGrantsOf(state)
 	response.Grants, response.HasMoreGrants = encodeGrantPage(grants, message.Msg.FromPosition)
@@ -77,5 +96,5 @@ func (s *adminService) PlanRecovery(ctx context.Context, message *connect.Reques
 }
 
 func encodeRecoveryPlan(plan *recovery.Plan) *api.RecoveryPlan {
-	return &api.RecoveryPlan{Position: plan.Position, ChainHash: plan.ChainHash[:], Steps: plan.ListSteps()}
+	return &api.RecoveryPlan{Position: plan.Position, CommittedPosition: plan.CommittedPosition, ChainHash: plan.ChainHash[:], Steps: plan.ListSteps()}
 }

@@ -59,3 +59,21 @@ func TestNodeKeyStartsNoRecoveryOnAnotherNode(t *testing.T) {
 	_, err := call(c.nodes[0], c.nodes[1].running.credentials.signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Recover, &api.RecoverRequest{Shard: string(testShard)})
 	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 }
+
+// A replica that cannot confirm its disk stands for the outgoing one of a move: it has applied its log, and does not serve.
+func TestResumedGrantsAreListedByAReplicaThatDoesNotServe(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	first := c.nodes[0]
+	first.waitForStatus(t, "has the genesis", func(status *api.ShardStatus) bool { return status.GetPosition() > 0 })
+	c.stopNodes(c.nodes...)
+	first.config.MarkerDirectory = t.TempDir()
+	c.startNodes(first)
+	first.waitForStatus(t, "is unconfirmed", func(status *api.ShardStatus) bool {
+		return status.GetState() == "unconfirmed" && status.GetPosition() > 0
+	})
+	response, err := call(first, first.running.credentials.signer, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.ListLiveGrants,
+		&api.ListLiveGrantsRequest{Shard: string(testShard), WaitUntilResumed: true, ResumedPosition: entry.GenesisPosition})
+	if testutil.RequireNoError(t, err); len(response.GetGrants()) == 0 {
+		t.Fatal("the replica listed no grant")
+	}
+}

@@ -108,6 +108,11 @@ func (s *adminService) TakeOverStore(ctx context.Context, request *connect.Reque
 	if actual := claimant.Registry.GetEpochNumber(); actual != request.Msg.RegistryEpoch {
 		return nil, entry.Errorf(entry.CodeNotReady, "node %s has epoch %d of the registry, but registry_epoch is %d", s.config.Name, actual, request.Msg.RegistryEpoch)
 	}
+	if claimant.CheckOwnership(ctx, s.objects) != nil && (*Node)(s).hasWritableStore() {
+		if err := CheckFormerNodes(ctx, s.registry.GetVersion().ListRemovedNodes()); err != nil {
+			return nil, err
+		}
+	}
 	s.logger.Warn("an operator hands the object store over to this history", "shard", hosted.GetName(), "epoch", claimant.ShardEpoch)
 	switch err := claimant.TakeOwnership(ctx, s.objects); {
 	case errors.Is(err, objectstore.ErrReadOnly):

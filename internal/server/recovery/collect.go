@@ -62,6 +62,7 @@ type Review interface {
 	ComputeRoot(size uint64) (entry.Hash, error)
 	GetUnappliedChainHash(position uint64) (_ entry.Hash, isUnapplied bool)
 	ListPeerPositions() []uint64
+	FindCommittedPosition() uint64
 	// GetCopiedPosition returns the last position at which a peer has the log's root.
 	GetCopiedPosition() uint64
 }
@@ -132,7 +133,7 @@ func Collect(ctx context.Context, input Input) (*Evidence, error) {
 			c.sizes = append(c.sizes, extension.Position)
 		}
 	}
-	evidence.Log = c.buildLoggedHistory(logged)
+	evidence.Log, evidence.CommittedPosition = c.buildLoggedHistory(logged), input.Review.FindCommittedPosition()
 	for _, peer := range input.SalvagedPeers {
 		if position := min(peer.LastPosition, logged.GetPosition()); position > applied && !c.hasLoggedRecord(ctx, peer.Records, position) {
 			evidence.UnlinkedPeers = append(evidence.UnlinkedPeers, peer.NodeName)

@@ -22,6 +22,10 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	}
 	extensionErr := d.selectExtension(plan)
 	plan.DiscardedPosition = d.findDiscardedPosition(plan)
+	// Every source but the Raft log has only committed records.
+	if plan.CommittedPosition = plan.Position; plan.KeepsLog() {
+		plan.CommittedPosition = d.CommittedPosition
+	}
 	recencyErr := d.checkRecency(plan)
 	salvageErr := d.checkSalvagedLoss(plan)
 	if refusal := entry.AsError(salvageErr); refusal != nil && recencyErr == nil && extensionErr != nil {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -132,5 +133,27 @@ func TestUnappliedEntryTakesNoPositionOfAnUnfinishedBackfill(t *testing.T) {
 		n.requireRefusal(replica.RecoveryRequest{}, "unfinished backfill")
 		n.raftLog = history
 		n.requireRecovery(replica.RecoveryRequest{}, history, 10)
+	}
+}
+
+func TestPlanKeepsUnappliedEntriesWithoutReportingThemAsCommitted(t *testing.T) {
+	t.Parallel()
+	const appliedCount, logSize = 4, 7
+	history := appendEventsThrough(logtest.NewLog(t), 8)
+	n := startRestoredNode(t, history, appliedCount, nil)
+	n.raftLog = forkAfter(history, appliedCount, logSize)
+	plan := testutil.Must(n.planRecovery(acceptLossAfter(logSize)))
+	if plan.Position != logSize || plan.CommittedPosition != appliedCount {
+		t.Fatalf("the plan ends at position %d and is committed through %d, expected %d and %d", plan.Position, plan.CommittedPosition, logSize, appliedCount)
+	}
+	if steps := plan.ListSteps(); len(steps) != 1 || !strings.Contains(steps[0], "any receipt after position 4 may be lost") {
+		t.Fatalf("the steps are %q, expected one with the bound of the loss", steps)
+	}
+
+	// The salvaged records replace the overwritten entries.
+	n = newTestNode(t, history, 8)
+	n.startSalvaged(forkAfter(history, appliedCount, logSize), appliedCount)
+	if plan = testutil.Must(n.planRecovery(acceptLossAfter(8))); plan.CommittedPosition != 8 {
+		t.Fatalf("the plan with salvaged records is committed through position %d, expected 8", plan.CommittedPosition)
 	}
 }

@@ -25,6 +25,8 @@ type Evidence struct {
 	Survey   Survey
 	// Applied is the replica's applied records, and Log those followed by the unapplied entries of its Raft log.
 	Applied, Log History
+	// CommittedPosition is the last position of Log that is known to be committed.
+	CommittedPosition uint64
 	// Current is the part of Applied that peers have or can copy.
 	Current Prefix
 	// CanSkipDamage means that, although Current ends before Applied, peers can start from a later checkpoint.

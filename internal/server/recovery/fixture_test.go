@@ -320,6 +320,8 @@ func (r testReview) GetUnappliedChainHash(position uint64) (entry.Hash, bool) {
 	return entry.Hash{}, false
 }
 
+func (r testReview) FindCommittedPosition() uint64 { return r.shard.GetPosition() }
+
 func (testReview) ListPeerPositions() []uint64                       { return nil }
 func (testReview) GetCopiedPosition() uint64                         { return 0 }
 func (testReview) CheckAnswers() error                               { return nil }

@@ -30,6 +30,9 @@ type Plan struct {
 	Local Prefix
 	// Extension continues Local, or is nil.
 	Extension *Extension
+	// CommittedPosition ends the records that are known to be committed, so every receipt through it is kept.
+	// The later entries of History may be the last copies of receipts, or may have been overwritten on the lost replicas.
+	CommittedPosition uint64
 	// DiscardedPosition ends the positions after History that the node has records or entries for, or is 0.
 	DiscardedPosition uint64
 	// StoreErr, unless nil, is why the object store may hold records after History that the node cannot use.
@@ -64,6 +67,10 @@ func (p *Plan) ListSteps() (steps []string) {
 	}
 	if p.Extension != nil {
 		steps = append(steps, fmt.Sprintf("take positions %d to %d from %s", p.Local.Position+1, p.Position, p.Extension.Source))
+	}
+	if p.CommittedPosition < p.Position {
+		steps = append(steps, fmt.Sprintf("keep the entries at positions %d to %d, which are not known to be committed; if this recovery accepts a loss, any receipt after position %d may be lost",
+			p.CommittedPosition+1, p.Position, p.CommittedPosition))
 	}
 	if p.DiscardedPosition != 0 {
 		steps = append(steps, fmt.Sprintf("give up positions %d to %d", p.Position+1, p.DiscardedPosition))

@@ -28,12 +28,24 @@ type Version struct {
 	Creations []entry.ShardName
 	// UpgradeHash is the chain hash of the last record after the genesis that raised the feature level, or zero.
 	UpgradeHash entry.Hash
+	// pastNodes maps the number of each node that an earlier version listed to its last entry.
+	pastNodes map[uint16]entry.Node
 	// Size is the number of records in the copy, and Note their majority-signed head. Until the
 	// first head arrives they are 0 and nil, and State is that of the genesis file.
 	Size uint64
 	Note []byte
 	// Replaced is closed when there is a newer version.
 	Replaced chan struct{}
+}
+
+// ListRemovedNodes returns the nodes that the registry has listed, and no longer does.
+func (v *Version) ListRemovedNodes() (nodes []entry.Node) {
+	for number, node := range v.pastNodes {
+		if _, isListed := v.GetNode(number); !isListed {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // Copy is a node's copy of the registry. It is safe for concurrent use.
@@ -259,7 +271,10 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 	}
 	version := &Version{
 		State: state.GetRegistry(), Creations: slices.Clone(previous.Creations), UpgradeHash: previous.UpgradeHash,
-		Size: head.Size, Note: note, Replaced: make(chan struct{}),
+		Size: head.Size, Note: note, Replaced: make(chan struct{}), pastNodes: map[uint16]entry.Node{},
+	}
+	for _, node := range append(previous.ListRemovedNodes(), previous.ListNodes()...) {
+		version.pastNodes[node.Number] = node
 	}
 	for _, verified := range batches {
 		for _, record := range verified.GetRecords() {
@@ -271,12 +286,14 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 	return &extension{version, state, batches}, nil
 }
 
-// recordChanges updates Creations and UpgradeHash with the changes of the accepted record that has chainHash.
+// recordChanges updates Creations, UpgradeHash and pastNodes with the changes of the accepted record that has chainHash.
 func (v *Version) recordChanges(changes []entry.Change, chainHash entry.Hash) {
 	for _, change := range changes {
 		switch change := change.(type) {
 		case entry.SetFeatureLevel:
 			v.UpgradeHash = chainHash
+		case entry.PutNode:
+			v.pastNodes[change.Number] = change.Node
 		case entry.CreateShard:
 			// The registry has accepted the genesis, so it decodes.
 			genesis, _ := entry.Decode(change.Genesis)

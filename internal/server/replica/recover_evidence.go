@@ -95,6 +95,11 @@ func (c *reportCollector) checkAbsentNodes(own *report) *entry.Error {
 
 func hasLostData(_ NodeID, p *report) bool { return p != nil && !p.hasAcknowledgedEntries }
 
+// mayHaveLostData also holds after a reboot, when the disk may be an old image.
+func mayHaveLostData(node NodeID, p *report) bool {
+	return hasLostData(node, p) || p != nil && p.isUnconfirmed
+}
+
 // findMostRecentReport returns the first of reports with the most recent data. A backup has no Raft
 // index, so it outranks a log only once a RecoveryReview has found where that log ends.
 func findMostRecentReport(reports []*report) *report {

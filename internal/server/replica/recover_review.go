@@ -20,6 +20,9 @@ type RecoveryPlan struct {
 	peers   []peerRecords
 	// damagedQuorum lists the nodes that have lost data, if they may have held every copy of a receipt.
 	damagedQuorum []NodeID
+	// rebootedNodes may run from old disk images, and with emptiedNodes, which have lost data, may have held every copy
+	// of a receipt. Only a survey sets them, since a freeze looks like a reboot.
+	rebootedNodes, emptiedNodes []NodeID
 	// mayBeSuperseded is true if only the founders' clocks say that no other generation is later.
 	mayBeSuperseded bool
 	// unlinkedNodes have set aside entries that may follow the log, but after a gap.
@@ -80,6 +83,11 @@ type RecoveryReview struct {
 // ComputeRoot returns the root of the log's first size records. size must not exceed EndPosition.
 func (r *RecoveryReview) ComputeRoot(size uint64) (entry.Hash, error) { return r.log.computeRoot(size) }
 
+// FindCommittedPosition returns the last position of the log that is known to be committed.
+func (r *RecoveryReview) FindCommittedPosition() uint64 {
+	return r.plan.findCommittedPosition(r.log, r.request.Heads)
+}
+
 // ReviewRecovery applies the rest of plan's log, committed or not, and compares the result with
 // request.Heads and with the other nodes' records. So a must be a disposable copy of the replica's
 // Applier, and history must reach its position.
@@ -123,7 +131,13 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), name, conflict, end)
 		}
 	}
-	acceptance := fmt.Sprintf("accept the loss with --accept-loss-after %s=%d", request.Shard, end)
+	committed := p.findCommittedPosition(log, request.Heads)
+	uncertainty := ""
+	if committed < end {
+		uncertainty = fmt.Sprintf(" (positions %d to %d are not known to be committed, so their receipts may be lost too)", committed+1, end)
+	}
+	// The flag ends each message, so that its value can be copied.
+	acceptance := fmt.Sprintf("accept the loss%s with --accept-loss-after %s=%d", uncertainty, request.Shard, end)
 	remedy := "give the newest known head with --head, or " + acceptance
 	switch {
 	case request.AcceptsLossAfter(end):
@@ -132,15 +146,38 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 			"bring back a disk or restore a newer backup, or %s", name, end+1, *request.AcceptLossAfter, acceptance)
 	case len(p.damagedQuorum) > 0 && len(p.unlinkedNodes) > 0:
 		return entry.Errorf(entry.CodeUnsafeChange, "the write-ahead logs of nodes %s hold entries that may be receipts after position %d, but no node holds what precedes them; "+
-			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), end, acceptance)
+			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), committed, acceptance)
 	case request.AcceptsLossAfterHeads:
 	case p.isRestored:
 		return entry.Errorf(entry.CodeNotReady, "node %s was restored to position %d, and later receipts may be lost; %s", name, end, remedy)
 	case len(p.damagedQuorum) > 0:
 		return entry.Errorf(entry.CodeUnsafeChange, "nodes %s have lost data, and may have held the only copies of receipts after position %d; "+
-			"bring back their disks or restore a backup if you can, then %s", request.formatNodes(p.damagedQuorum...), end, remedy)
+			"bring back their disks or restore a backup if you can, then %s", request.formatNodes(p.damagedQuorum...), committed, remedy)
+	case slices.ContainsFunc(p.emptiedNodes, func(node NodeID) bool { return !slices.Contains(request.LostNodes, node) }):
+		return entry.Errorf(entry.CodeUnsafeChange, "nodes %s have lost data, and nodes %s have rebooted; if one of those disks is an old image, receipts after position %d may be lost, "+
+			"which no node can rule out; %s", request.formatNodes(p.emptiedNodes...), request.formatNodes(p.rebootedNodes...), committed, remedy)
 	}
 	return nil
+}
+
+// findCommittedPosition returns the last position of log that a stored record, a head or a peer's record proves committed.
+// At any later position, another leader may have overwritten the entry on the lost replicas and issued a receipt.
+func (p *RecoveryPlan) findCommittedPosition(log resumedChain, heads []proof.Head) uint64 {
+	committed := log.getStoredPosition()
+	advanceIfEqual := func(size uint64, expectedRoot entry.Hash) {
+		if size > committed && size <= log.getEndPosition() {
+			if root, err := log.computeRoot(size); err == nil && root == expectedRoot {
+				committed = size
+			}
+		}
+	}
+	for _, head := range heads {
+		advanceIfEqual(head.Size, head.Root)
+	}
+	for _, peer := range p.peers {
+		advanceIfEqual(peer.position, peer.root)
+	}
+	return committed
 }
 
 // describeConflict names the data of peer that log may lack, or returns "".
@@ -176,6 +213,8 @@ type replayedLog struct {
 func (l *replayedLog) getEndPosition() uint64 {
 	return l.frontier.GetSize() + uint64(len(l.chainHashes))
 }
+
+func (l *replayedLog) getStoredPosition() uint64 { return l.frontier.GetSize() }
 
 func (l *replayedLog) computeRoot(size uint64) (entry.Hash, error) {
 	frontier := l.frontier

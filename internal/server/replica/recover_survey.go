@@ -21,6 +21,13 @@ type recoverySurvey struct {
 func (c *reportCollector) buildSurveyPlan() *RecoveryPlan {
 	own := c.buildReport()
 	plan := c.buildRecoveryPlan(own)
+	for _, node := range c.findQuorumNodes(own, mayHaveLostData) {
+		if hasLostData(node, c.getReport(node, own)) {
+			plan.emptiedNodes = append(plan.emptiedNodes, node)
+		} else {
+			plan.rebootedNodes = append(plan.rebootedNodes, node)
+		}
+	}
 	restored := own.copyAsRestored(own.position)
 	if slices.ContainsFunc(plan.entries, isProposal) {
 		restored.fragmentEnd = plan.version
@@ -133,6 +140,8 @@ func convertRefusal(refusal *entry.Error) error {
 // resumedChain is a history that a recovery may continue.
 type resumedChain interface {
 	getEndPosition() uint64
+	// getStoredPosition returns the last position that does not come from an unapplied entry.
+	getStoredPosition() uint64
 	computeRoot(size uint64) (entry.Hash, error)
 }
 
@@ -144,6 +153,13 @@ type knownRoots struct {
 }
 
 func (k knownRoots) getEndPosition() uint64 { return k.endPosition }
+
+func (k knownRoots) getStoredPosition() uint64 {
+	if k.fallback != nil {
+		return k.fallback.getStoredPosition()
+	}
+	return k.endPosition
+}
 
 func (k knownRoots) computeRoot(size uint64) (entry.Hash, error) {
 	if root, isKnown := k.roots[size]; isKnown {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -108,6 +109,17 @@ func (s *Runner) ConfirmOpen(ctx context.Context) error {
 		}
 	}
 	return s.checkOpen()
+}
+
+// ListPortsWithoutSplit returns the ports that inherit from this country's shard, and whose split it has not applied.
+func (s *Runner) ListPortsWithoutSplit() []registry.ShardDefinition {
+	ports := s.env.GetRegistry().ListShards()
+	s.verifierMutex.Lock()
+	defer s.verifierMutex.Unlock()
+	return slices.DeleteFunc(ports, func(port registry.ShardDefinition) bool {
+		_, hasSplit := s.applier.GetVerifier().GetSplit(port.ID)
+		return hasSplit || port.PlannedSplit == nil
+	})
 }
 
 // checkRoute fails unless the shard takes entries for forPort, or its own if that is empty.

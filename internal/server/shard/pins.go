@@ -22,8 +22,8 @@ func (s *Runner) ListPins(ctx context.Context, request *api.ListPinsRequest) ([]
 	if _, err := s.ConfirmPosition(ctx); err != nil {
 		return nil, err
 	}
-	if position := s.GetApplied().Position; position < max(request.GetMinPosition(), entry.GenesisPosition) {
-		return nil, entry.Errorf(entry.CodeNotReady, "this replica of shard %s is at position %d, before %d", s.name, position, request.GetMinPosition())
+	if s.GetApplied().Position < entry.GenesisPosition {
+		return nil, entry.Errorf(entry.CodeNotReady, "this replica of shard %s has not applied its genesis", s.name)
 	}
 	s.verifierMutex.Lock()
 	query, err := writerstate.NewQuery(s.applier.GetVerifier(), entry.PublicKey(request.GetPublicKey()), &api.GetWriterStateRequest{Pins: request.GetPins()})
@@ -41,9 +41,7 @@ func (s *Runner) newCountryPinFetcher(ctx context.Context, key entry.PublicKey, 
 		return nil
 	}
 	return func() ([]*api.Pin, error) {
-		s.verifierMutex.Lock()
-		request := &api.ListPinsRequest{Shard: string(country), PublicKey: key[:], Pins: pins, MinPosition: s.applier.GetVerifier().GetInheritance().CheckpointPosition}
-		s.verifierMutex.Unlock()
+		request := &api.ListPinsRequest{Shard: string(country), PublicKey: key[:], Pins: pins}
 		ctx, cancel := context.WithTimeout(ctx, countryPinsTimeout)
 		defer cancel()
 		return s.fetchPins(ctx, request)

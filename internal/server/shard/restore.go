@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"context"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -24,6 +26,23 @@ func FinishRestore(store *storage.ShardStore, state *verifier.Verifier) error {
 func encodeRestoredPoint(state *verifier.Verifier) []byte {
 	point := applyPoint{scrub: history.ScrubProgress{CompletedAt: time.Now().UnixMicro()}, applierState: replica.EncodeRestoredState(state)}
 	return point.encode()
+}
+
+// WaitUntilResumed returns once ListLiveGrants has every grant with which a recovered shard resumes: the replica serves or has
+// applied resumedPosition, unless that is 0, and a port has inherited. The outgoing replica of a move may never serve.
+func (s *Runner) WaitUntilResumed(ctx context.Context, resumedPosition uint64) error {
+	var reason error
+	if wait.PollUntil(ctx, importPollInterval, func() bool {
+		if position := s.GetApplied().Position; position > 0 && (s.status.Load().CanServe || resumedPosition > 0 && position >= resumedPosition) {
+			reason = s.checkOpen()
+		} else {
+			reason = entry.Errorf(entry.CodeNotReady, "the replica of %s has not applied its log", s.name)
+		}
+		return reason == nil
+	}) != nil {
+		return reason
+	}
+	return nil
 }
 
 // ListLiveGrants returns the root keys and the grants that are valid at the last applied position.

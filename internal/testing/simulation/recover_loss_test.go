@@ -408,3 +408,46 @@ func TestRecoverDuringAMoveResumesOnAMajorityOfTheOldSet(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+// B proposes an entry that no other node receives. A and C issue a receipt for its position, and then lose their disks.
+func TestRecoverDoesNotCountAnOverwrittenEntryAsAKeptReceipt(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.runFor(observationPeriod)
+		committedPosition, lastIndex := s.checker.getSize(), s.b.getStatus().LastIndex
+		s.network.isolateNode(s.b)
+		s.submitNext(s.b)
+		s.runFor(observationPeriod)
+		s.require(s.b.getStatus().LastIndex > lastIndex, "B must hold an uncommitted entry")
+		s.b.kill()
+		s.appendEntry()
+		s.require(s.checker.getSize() == committedPosition+1, "the receipt has position %d, expected %d", s.checker.getSize(), committedPosition+1)
+		receiptHead := s.acceptLossAfterLatestHead()
+		s.a.wipeDisk()
+		s.c.wipeDisk()
+		s.network.restoreAllLinks()
+		s.rebootAll()
+		s.runFor(observationPeriod)
+		s.requireRecoverRefusal(s.b, receiptHead, entry.CodeForkDetected, fmt.Sprint("at size ", committedPosition+1))
+		s.requireRecoverRefusal(s.b, nil, entry.CodeUnsafeChange, fmt.Sprint("--accept-loss-after nl=", committedPosition+1))
+		s.requireRecoverRefusal(s.b, nil, entry.CodeUnsafeChange, fmt.Sprintf("receipts after position %d;", committedPosition))
+	})
+}
+
+func TestRecoverCountsUnappliedEntriesAsCommittedThroughAKnownHead(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.runFor(observationPeriod)
+		s.a.process.isApplierStalled = true
+		s.appendEntry()
+		headSize, options := s.checker.getSize(), s.acceptLossAfterLatestHead()
+		s.appendEntry()
+		s.runFor(observationPeriod)
+		s.b.wipeDisk()
+		s.c.wipeDisk()
+		s.b.start()
+		s.c.start()
+		s.runFor(observationPeriod)
+		s.requireRecoverRefusal(s.a, nil, entry.CodeUnsafeChange, fmt.Sprintf("positions %d to %d are not known to be committed", headSize, headSize+1))
+		options.AcceptLossAfter = new(headSize + 2)
+		s.requireRecoverRefusal(s.a, options, entry.CodeUnsafeChange, fmt.Sprintf("positions %[1]d to %[1]d are not known to be committed", headSize+1))
+	})
+}

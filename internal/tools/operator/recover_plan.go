@@ -15,10 +15,12 @@ type RecoveryPlan struct {
 	Position  uint64     `json:"position"`
 	ChainHash entry.Hash `json:"chain_hash"`
 	Steps     []string   `json:"steps"`
+	// CommittedPosition is the position through which every receipt is kept. Earlier releases report 0.
+	CommittedPosition uint64 `json:"committed_position"`
 }
 
 func decodeRecoveryPlan(message *api.RecoveryPlan) RecoveryPlan {
-	plan := RecoveryPlan{Position: message.GetPosition(), Steps: append([]string{}, message.GetSteps()...)}
+	plan := RecoveryPlan{Position: message.GetPosition(), CommittedPosition: message.GetCommittedPosition(), Steps: append([]string{}, message.GetSteps()...)}
 	copy(plan.ChainHash[:], message.GetChainHash())
 	return plan
 }

@@ -42,8 +42,9 @@ func comparePositions(a, b ReplicaStatus) int {
 }
 
 // ReviewResumedGrants returns the grants that are live at the end of the log with which the shard has resumed on nodeName.
-func (o *Operator) ReviewResumedGrants(ctx context.Context, name entry.ShardName, nodeName string) (GrantReview, error) {
-	review, err := o.reviewNodeGrants(ctx, nodeName, &api.ListLiveGrantsRequest{Shard: string(name), WaitUntilResumed: true})
+// resumedPosition is that end, or 0 if it is unknown.
+func (o *Operator) ReviewResumedGrants(ctx context.Context, name entry.ShardName, nodeName string, resumedPosition uint64) (GrantReview, error) {
+	review, err := o.reviewNodeGrants(ctx, nodeName, &api.ListLiveGrantsRequest{Shard: string(name), WaitUntilResumed: true, ResumedPosition: resumedPosition})
 	if err == nil && review.Position == 0 { // Earlier releases ignore WaitUntilResumed.
 		err = entry.Errorf(entry.CodeNotReady, "node %s has not applied the genesis of %s", nodeName, name)
 	}

@@ -10,7 +10,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -83,6 +85,9 @@ func (o *Operator) planCreation(ctx context.Context, state *registry.State, name
 		if err := o.checkCreatorIsInheritable(ctx, state); err != nil {
 			return nil, err
 		}
+		if err := o.checkGrantsAreReadable(ctx); err != nil {
+			return nil, err
+		}
 	}
 	genesis, err := o.buildGenesis(ctx, name, countryShard.ID)
 	changes := []entry.Change{entry.CreateShard{Genesis: genesis, Nodes: provision.ListNodeNumbers(members)}}
@@ -111,6 +116,34 @@ func (o *Operator) checkCreatorIsInheritable(ctx context.Context, state *registr
 	}
 	if creator, found := countryState.GetGrant(entry.GenesisPosition); !found || !creator.IsLive(countryState.GetTimestamp()) {
 		return levelErr
+	}
+	return nil
+}
+
+// checkGrantsAreReadable fails if the country's shard cannot serve the records of its live grants, as after a restore from the
+// object store. The split cannot be undone, and the port would refuse every writer until it has them.
+func (o *Operator) checkGrantsAreReadable(ctx context.Context) error {
+	countryShard := entry.ShardName(o.Country)
+	status, err := GetShardStatus(ctx, o.Client, countryShard)
+	if err != nil || slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool {
+		return replica.report.GetPosition() > 0 && len(replica.report.GetProblems()) == 0
+	}) || status.Leader == "" {
+		return err
+	}
+	review, err := o.reviewNodeGrants(ctx, status.Leader, &api.ListLiveGrantsRequest{Shard: o.Country})
+	if err != nil {
+		return err
+	}
+	positions := []uint64{entry.GenesisPosition}
+	for _, grant := range review.Grants {
+		if grant.Position > entry.GenesisPosition {
+			positions = append(positions, grant.Position)
+		}
+	}
+	for _, err := range o.Client.StreamRecords(ctx, countryShard, positions) {
+		if err != nil {
+			return fmt.Errorf("shard %s cannot serve the grants that the port would inherit, so the port was not created; see 'chainlog status %[1]s': %w", countryShard, err)
+		}
 	}
 	return nil
 }
@@ -149,7 +182,7 @@ func (o *Operator) RepeatLostSplits(ctx context.Context) error {
 		return err
 	}
 	for _, port := range state.ListShards() {
-		if !port.Inherits {
+		if !port.Inherits || o.hasSplit(ctx, port.Name) {
 			continue
 		}
 		if splitErr := o.Client.EnsureSplit(ctx, port.Name); splitErr != nil {
@@ -157,6 +190,20 @@ func (o *Operator) RepeatLostSplits(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// hasSplit reports whether the country's shard redirects the writers of port. Unlike a resend of the split, that needs no history.
+func (o *Operator) hasSplit(ctx context.Context, port entry.ShardName) bool {
+	key := o.Client.GetSigner().GetPublicKey()
+	request := &api.GetWriterStateRequest{Shard: o.Country, ForPort: string(port), PublicKey: key[:]}
+	isMoved, _ := client.CallReplicas(ctx, o.Client, entry.ShardName(o.Country), func(ctx context.Context, endpoint client.Endpoint) (bool, error) {
+		_, err := transport.Call(ctx, transport.NewAppendClient(endpoint.HTTPClient, endpoint.URL).GetWriterState, request)
+		if entry.GetCode(err) == entry.CodeMoved {
+			return true, nil
+		}
+		return false, err
+	})
+	return isMoved
 }
 
 // waitForFounder returns once one of members can tell a new shard from one that it has lost, or none answers.

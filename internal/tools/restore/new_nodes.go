@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
@@ -42,6 +44,11 @@ func CreateNodes(ctx context.Context, options Options, nodes NewNodes) (_ []Resu
 	}
 	if err := s.checkTopology(nodes.Topology); err != nil {
 		return nil, err
+	}
+	if !objectstore.IsReadOnly(options.StoreURL) {
+		if err := node.CheckFormerNodes(ctx, s.getState().ListNodes()); err != nil {
+			return nil, err
+		}
 	}
 	defer func() {
 		if err != nil {
@@ -89,6 +96,23 @@ func (s *source) checkTopology(topology provision.Topology) error {
 		return isListed
 	}); index >= 0 {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "the registry binds the name %s to a former node's key; give the new node another name", topology.Nodes[index].Name)
+	}
+	return s.checkFailureDomains(topology)
+}
+
+// checkFailureDomains fails if the successors of a shard's replicas would lose their majority with one failure domain.
+func (s *source) checkFailureDomains(topology provision.Topology) error {
+	for _, definition := range s.getState().ListShards() {
+		var successors []entry.Node
+		var formerDomains []string
+		for i, former := range s.getState().ListNodes() {
+			if formerDomains = append(formerDomains, former.FailureDomain); slices.Contains(listNewestSet(s.getState(), definition.Name), former.Number) {
+				successors = append(successors, entry.Node{FailureDomain: topology.Nodes[i].FailureDomain})
+			}
+		}
+		if err := provision.CheckPlacement(successors); err != nil {
+			return fmt.Errorf("shard %s: %w; the topology's nodes replace, in their order, nodes of the failure domains %q", definition.Name, err, formerDomains)
+		}
 	}
 	return nil
 }
