@@ -5,18 +5,25 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // fetchCheckpoint returns the checkpoint that one replica claims to be the latest up to maxPosition.
 // minPosition is that of a known checkpoint, or 0.
-func (c *Client) fetchCheckpoint(ctx context.Context, shard entry.ShardName, minPosition, maxPosition uint64) (*Checkpoint, error) {
+// onFailure, if not nil, receives each replica's failure, possibly from several goroutines.
+func (c *Client) fetchCheckpoint(ctx context.Context, shard entry.ShardName, minPosition, maxPosition uint64, onFailure func(nodeName string, code entry.Code)) (*Checkpoint, error) {
 	route, err := c.cluster.resolveShard(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*Checkpoint, error) {
+	checkpoint, err := CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (_ *Checkpoint, err error) {
+		defer func() {
+			if err != nil && onFailure != nil {
+				onFailure(endpoint.Node.Name, retry.ConvertError(err).Code)
+			}
+		}()
 		response, err := fetchStatePart(ctx, endpoint, shard, maxPosition, 0)
 		if err != nil {
 			return nil, err

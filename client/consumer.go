@@ -39,6 +39,9 @@ type ConsumerOptions struct {
 	// HeadFile is where the latest head is kept between runs, so that a fork or rollback during a
 	// restart is detected. Evidence of one is written to the same directory.
 	HeadFile string
+	// KnownHead is a verified head of the shard, such as a result of GetHead. The Consumer returns no
+	// record of a history that contradicts it.
+	KnownHead proof.Head
 	// OnAlarm is called, possibly from several goroutines, for each alarm after it is logged.
 	OnAlarm func(Alarm)
 }
@@ -99,6 +102,10 @@ type Consumer struct {
 	deferredCount atomic.Int64
 	heads         headTracker
 	conflictOnce  sync.Once
+	// start is the last record of the state with which the Consumer started.
+	start Cursor
+	// abandonedRoot is that of the last head that checkAbandonedHead has ignored.
+	abandonedRoot atomic.Pointer[entry.Hash]
 	// registryCheckTime is when detectLostShard last reached a conclusion. The monitor goroutine owns it.
 	registryCheckTime time.Time
 	subscriber        *subscriber.Subscriber
@@ -141,10 +148,12 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 	consumer := &Consumer{
 		client: c, shard: shard, shardID: route.shardID, options: options, relay: relay,
 		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, queueLength), verifier: state,
+		start: Cursor{state.GetPosition(), state.GetChainHash()},
 	}
 	if err := consumer.heads.loadHead(ctx, c.cluster, options.HeadFile, route); err != nil {
 		return nil, err
 	}
+	consumer.heads.addKnownHead(options.KnownHead)
 	consumer.ctx, consumer.cancel = context.WithCancelCause(c.ctx)
 	pages := &pageVerifier{Consumer: consumer, chain: state.GetChain(), stubs: c.newStubChecker(shard)}
 	consumer.subscriber = subscriber.Start(consumer.ctx, consumer.newSubscriberOptions(state.GetPosition()))

@@ -70,8 +70,8 @@ type headTracker struct {
 	latest proof.Head
 	// receivedSize is the size of the largest head that came with a page, or else the start position.
 	receivedSize uint64
-	// isUnchecked reports that latest is from the file and not yet related to any page.
-	isUnchecked bool
+	// known are the head file's head and ConsumerOptions.KnownHead. They do not change after the start.
+	known []proof.Head
 	// received holds the latest heads that came with pages, and advanced fires for each.
 	received headCache
 	advanced wait.Event
@@ -93,20 +93,32 @@ func (t *headTracker) loadHead(ctx context.Context, c *cluster, path string, rou
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidConfiguration, "head file: %v", err)
 	}
-	if t.latest, err = proof.ParseHead(note); err == nil {
+	head, err := proof.ParseHead(note)
+	if err == nil {
 		// Replicas that the Client's copy of the registry does not list yet may have signed the head.
-		snapshot, registryErr := c.confirmRegistry(ctx, route.shard.GetCountry(), func(state *Registry) bool { return state.VerifyHead(route.shard, t.latest) == nil })
+		snapshot, registryErr := c.confirmRegistry(ctx, route.shard.GetCountry(), func(state *Registry) bool { return state.VerifyHead(route.shard, head) == nil })
 		if registryErr != nil {
 			return entry.Errorf(entry.GetCode(registryErr), "head file %s cannot be checked yet: %s", path, entry.AsError(registryErr).Message)
 		}
-		err = snapshot.state.VerifyHead(route.shard, t.latest)
+		err = snapshot.state.VerifyHead(route.shard, head)
 	}
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidHead, "head file %s does not hold a signed head of shard %s (%v); if the cluster was recreated on purpose, delete the file",
 			path, route.shard, err)
 	}
-	t.isUnchecked, t.savedSize = true, t.latest.Size
+	t.savedSize = head.Size
+	t.addKnownHead(head)
 	return nil
+}
+
+// addKnownHead must precede the Consumer's goroutines. It ignores the zero head.
+func (t *headTracker) addKnownHead(head proof.Head) {
+	if head.Size > 0 {
+		t.known = append(t.known, head)
+	}
+	if head.Size > t.latest.Size {
+		t.latest = head
+	}
 }
 
 func (t *headTracker) advance(head proof.Head) {
@@ -129,20 +141,9 @@ func (t *headTracker) waitUntilReceived(ctx context.Context, head proof.Head) bo
 }
 
 func (t *headTracker) getLatestHead() proof.Head {
-	head, _ := t.getUncheckedHead()
-	return head
-}
-
-func (t *headTracker) getUncheckedHead() (proof.Head, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.latest, t.isUnchecked
-}
-
-func (t *headTracker) markChecked() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isUnchecked = false
+	return t.latest
 }
 
 func (t *headTracker) getReceivedSize() uint64 {
@@ -228,10 +229,24 @@ func (c *Consumer) compareWithReplicas(replicas []node, turn int, isIdle bool) {
 			c.detectRollback(known, replicas)
 		}
 	}
-	c.subscriber.ObserveHead(observed.Size)
+	if !c.isAbandonedHead(observed) {
+		c.subscriber.ObserveHead(observed.Size)
+	}
 	// The source usually delivers the same head in a moment, which saves the call for a proof.
 	if known.Size > 0 && !c.heads.waitUntilReceived(c.ctx, observed) {
 		_ = c.compareHeads(c.heads.getLatestHead(), observed) // Without a proof, the next comparison repeats the check.
+	}
+	c.checkStart()
+}
+
+// checkStart stops the Consumer if no page has arrived, and a majority shows that the shard has lost the
+// record after which it started. Until the first page, no head of the Consumer covers that record.
+func (c *Consumer) checkStart() {
+	if c.start.Position == 0 || c.lastTimestamp.Load() != 0 || c.heads.getLatestHead().Size >= c.start.Position {
+		return
+	}
+	if err := c.client.CheckCursor(c.ctx, c.shard, c.start); entry.GetCode(err) == entry.CodeChainMismatch {
+		c.cancel(err)
 	}
 }
 
@@ -266,7 +281,8 @@ func (c *Consumer) waitForOtherHead(replicas []node, known proof.Head, turn int)
 	return result.head, result.err
 }
 
-// compareHeads returns nil if the heads are consistent. If they fork, it stops the Consumer.
+// compareHeads returns nil if the heads are consistent. If they fork, it stops the Consumer,
+// unless a recovery has abandoned observed.
 func (c *Consumer) compareHeads(known, observed proof.Head) error {
 	ctx, cancel := context.WithTimeout(c.ctx, compareTimeout)
 	defer cancel()
@@ -274,6 +290,11 @@ func (c *Consumer) compareHeads(known, observed proof.Head) error {
 	if evidence == nil {
 		return err
 	}
+	if err := c.checkAbandonedHead(known, observed); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(c.ctx, compareTimeout)
+	defer cancel()
 	registryLog, err := c.client.GetRegistryLog(ctx, c.shard.GetCountry())
 	if err != nil {
 		return err

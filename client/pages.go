@@ -19,6 +19,9 @@ type pageVerifier struct {
 	// chain ends with the last record that was sent to batches.
 	chain verifier.Chain
 	stubs *stubChecker
+	// checkedConnection and checkedSize are those of the last head that checkKnownHeads has accepted.
+	checkedConnection any
+	checkedSize       uint64
 }
 
 func (v *pageVerifier) verifyUntilStopped() {
@@ -38,7 +41,7 @@ func (v *pageVerifier) deliverPages(pages []subscriber.Page) bool {
 	for index, page := range pages {
 		messages[index] = page.Page
 	}
-	verified, err := v.verifyPages(messages)
+	verified, err := v.verifyPages(messages, pages[len(pages)-1].GetConnection())
 	if err != nil {
 		// Pages come from several senders, so the first bad one is searched for.
 		failure := retry.ConvertError(err)
@@ -60,8 +63,8 @@ func (v *pageVerifier) deliverPages(pages []subscriber.Page) bool {
 }
 
 // verifyPages checks that pages continue the chain, match majority-signed heads and have only
-// justified stubs. Only then does it advance the chain.
-func (v *pageVerifier) verifyPages(pages []*api.Page) (*Batch, error) {
+// justified stubs. Only then does it advance the chain. connection is that of the last page.
+func (v *pageVerifier) verifyPages(pages []*api.Page, connection any) (*Batch, error) {
 	records, err := decodePages(v.chain.GetPosition()+1, pages)
 	if err != nil {
 		return nil, err
@@ -95,7 +98,7 @@ func (v *pageVerifier) verifyPages(pages []*api.Page) (*Batch, error) {
 	if err := checkInheritedHeads(snapshot.state, result.candidate.GetRecords()); err != nil {
 		return nil, err
 	}
-	if err := v.checkSavedHead(result.Head); err != nil {
+	if err := v.checkKnownHeads(result.Head, chain.GetPosition(), connection); err != nil {
 		return nil, err
 	}
 	v.chain, result.Records = chain, result.candidate.GetRecords()
@@ -136,16 +139,20 @@ func (v *pageVerifier) detectFork(_ context.Context, _ *batch.Candidate, anchor 
 	return mismatch
 }
 
-// checkSavedHead checks, once, that the history being read contains the head from the head file.
-func (v *pageVerifier) checkSavedHead(head proof.Head) error {
-	saved, isUnchecked := v.heads.getUncheckedHead()
-	if !isUnchecked {
-		return nil
+// checkKnownHeads checks that head, which covers the next records up to lastPosition, is consistent with the known heads.
+// Until the chain has reached one of them, a source with another history can continue a common prefix. So the heads of
+// each connection are checked until one extends it, and so is that of the records which reach the known head.
+func (v *pageVerifier) checkKnownHeads(head proof.Head, lastPosition uint64, connection any) error {
+	for _, known := range v.heads.known {
+		isReached := v.checkedSize > 0 && v.chain.GetPosition() >= known.Size
+		isConnectionChecked := connection == v.checkedConnection && v.checkedSize >= known.Size
+		if isReached || isConnectionChecked && lastPosition < known.Size {
+			continue
+		}
+		if err := v.compareHeads(known, head); err != nil {
+			return entry.Errorf(entry.CodeUnavailable, "no replica proves that the head of size %d is consistent with the known head of size %d: %v", head.Size, known.Size, err)
+		}
 	}
-	if err := v.compareHeads(saved, head); err != nil {
-		return entry.Errorf(entry.CodeUnavailable, "no replica proves that the head of size %d is consistent with the head of size %d in %s: %v",
-			head.Size, saved.Size, v.options.HeadFile, err)
-	}
-	v.heads.markChecked()
+	v.checkedConnection, v.checkedSize = connection, head.Size
 	return nil
 }

@@ -213,16 +213,7 @@ func (c *Client) CheckReceipt(ctx context.Context, receipt Receipt) error {
 func (c *Client) checkReceiptInHead(ctx context.Context, receipt Receipt, head proof.Head) error {
 	if receipt.Position > 0 && receipt.Position <= head.Size {
 		leafHash, err := CallReplicas(ctx, c, receipt.Shard, func(ctx context.Context, endpoint Endpoint) (entry.Hash, error) {
-			request := &api.GetLeafProofRequest{Shard: string(receipt.Shard), Position: receipt.Position, TreeSize: head.Size}
-			response, err := endpoint.newReadService().GetLeafProof(ctx, connect.NewRequest(request))
-			if err != nil {
-				return entry.Hash{}, err
-			}
-			hashes, err := transport.DecodeProofPath("leaf_hash and inclusion_proof", append([][]byte{response.Msg.GetLeafHash()}, response.Msg.GetInclusionProof()...))
-			if err != nil {
-				return entry.Hash{}, err
-			}
-			return hashes[0], proof.CheckLeafInclusion(hashes[1:], receipt.Position, hashes[0], head.Size, head.Root)
+			return fetchLeafHash(ctx, endpoint, receipt.Shard, receipt.Position, head)
 		})
 		if err != nil || leafHash == proof.HashLeaf(receipt.ChainHash[:]) {
 			return err
@@ -230,6 +221,20 @@ func (c *Client) checkReceiptInHead(ctx context.Context, receipt Receipt, head p
 	}
 	return entry.Errorf(entry.CodeChainMismatch, "the chain of shard %s, which has size %d, does not have chain hash %s at position %d",
 		receipt.Shard, head.Size, receipt.ChainHash, receipt.Position)
+}
+
+// fetchLeafHash returns the leaf hash at position that endpoint proves into head.
+func fetchLeafHash(ctx context.Context, endpoint Endpoint, shard entry.ShardName, position uint64, head proof.Head) (entry.Hash, error) {
+	request := &api.GetLeafProofRequest{Shard: string(shard), Position: position, TreeSize: head.Size}
+	response, err := endpoint.newReadService().GetLeafProof(ctx, connect.NewRequest(request))
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	hashes, err := transport.DecodeProofPath("leaf_hash and inclusion_proof", append([][]byte{response.Msg.GetLeafHash()}, response.Msg.GetInclusionProof()...))
+	if err != nil {
+		return entry.Hash{}, err
+	}
+	return hashes[0], proof.CheckLeafInclusion(hashes[1:], position, hashes[0], head.Size, head.Root)
 }
 
 // GetReceiptPath returns the file in directory that SaveReceipt writes for receipt.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -90,7 +91,7 @@ type Checkpoint struct {
 // maxPosition is 0. If there is none, the error has entry.CodeNotFound. Unless the checkpoint is at
 // maxPosition, a majority must confirm that there is no later one.
 func (c *Client) GetCheckpoint(ctx context.Context, shard entry.ShardName, maxPosition uint64) (*Checkpoint, error) {
-	checkpoint, err := c.fetchCheckpoint(ctx, shard, 0, maxPosition)
+	checkpoint, err := c.fetchCheckpoint(ctx, shard, 0, maxPosition, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +105,7 @@ func (c *Client) GetCheckpoint(ctx context.Context, shard entry.ShardName, maxPo
 	if latestPosition == checkpoint.Position {
 		return checkpoint, nil
 	}
-	return c.fetchCheckpoint(ctx, shard, latestPosition, latestPosition)
+	return c.fetchCheckpoint(ctx, shard, latestPosition, latestPosition, nil)
 }
 
 // GetVerifier returns the shard's verifier state, with all its grants, at or after the head that
@@ -138,15 +139,30 @@ func (c *Client) GetVerifier(ctx context.Context, shard entry.ShardName) (*verif
 // restoreVerifier returns the state at a checkpoint up to maxPosition, which must not be
 // 0, or the state before the genesis.
 func (c *Client) restoreVerifier(ctx context.Context, shard entry.ShardName, maxPosition uint64) (*verifier.Verifier, error) {
-	checkpoint, err := c.fetchCheckpoint(ctx, shard, 0, maxPosition)
+	route, err := c.cluster.resolveShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	// A start from the genesis trusts no replica, so a backfilling one may complete the majority that has no checkpoint.
+	searchCtx, endSearch := context.WithCancel(ctx)
+	defer endSearch()
+	var mutex sync.Mutex
+	refusingNodes, hasCompleteHistory := map[string]bool{}, false
+	checkpoint, err := c.fetchCheckpoint(searchCtx, shard, 0, maxPosition, func(nodeName string, code entry.Code) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		refusingNodes[nodeName] = code == entry.CodeNotFound || code == entry.CodeRangeUnavailable
+		if hasCompleteHistory = hasCompleteHistory || code == entry.CodeNotFound; hasCompleteHistory && route.hasMajority(refusingNodes) {
+			endSearch()
+		}
+	})
 	if err == nil {
 		return checkpoint.Verifier, nil
 	}
-	if entry.GetCode(err) != entry.CodeNotFound {
+	if hasNoCheckpoint := searchCtx.Err() != nil && ctx.Err() == nil; !hasNoCheckpoint && entry.GetCode(err) != entry.CodeNotFound {
 		return nil, err
 	}
-	shardID, err := c.GetShardID(ctx, shard)
-	return verifier.New(shardID), err
+	return verifier.New(route.shardID), nil
 }
 
 // headMessage is a response that carries a head.

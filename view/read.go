@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -333,4 +334,23 @@ func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardNam
 			return err
 		}
 	}
+}
+
+// GetCursor returns the last record that the view has verified, which covers every answer so far. A server in front of a View
+// sends it with each answer, so that its callers can notice a restore with client.Client.CheckCursor.
+func (v *View) GetCursor(ctx context.Context, shardName entry.ShardName) (cursor client.Cursor, _ error) {
+	shard, err := v.getShard(ctx, shardName)
+	if err != nil {
+		return cursor, err
+	}
+	shard.mutex.Lock()
+	stream := shard.trustedStream
+	shard.mutex.Unlock()
+	if stream == nil {
+		return cursor, entry.Errorf(entry.CodeNotReady, "the view of shard %s is not following the log", shardName)
+	}
+	stream.InspectVerifier(func(state *verifier.Verifier) {
+		cursor = client.Cursor{Position: state.GetPosition(), ChainHash: state.GetChainHash()}
+	})
+	return cursor, nil
 }

@@ -92,13 +92,13 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 			return err
 		}
 	}
-	total := int64(-1)
+	total, consumerOptions := int64(-1), client.ConsumerOptions{From: options.from, After: options.after, Node: options.node}
 	if !options.isFollowing || options.minPosition > 0 {
 		head, err := app.getCurrentHead(ctx, shard, options.minPosition)
 		if err != nil {
 			return err
 		}
-		if !options.isFollowing {
+		if consumerOptions.KnownHead = head; !options.isFollowing {
 			if to = min(to, head.Size); from > to && options.after.Position != 0 {
 				return app.logClient.CheckCursor(ctx, shard, options.after)
 			} else if from > to {
@@ -110,7 +110,7 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 	if options.node != "" && options.to == 0 && !options.isFollowing {
 		app.waitForNodeHead(ctx, shard, options.node, to)
 	}
-	consumer, err := app.logClient.NewConsumer(ctx, shard, client.ConsumerOptions{From: options.from, After: options.after, Node: options.node})
+	consumer, err := app.logClient.NewConsumer(ctx, shard, consumerOptions)
 	if err != nil {
 		return err
 	}

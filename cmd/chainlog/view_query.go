@@ -28,14 +28,19 @@ func addViewQueryFlags(command *cobra.Command) {
 	command.Flags().String("view", "", "`ADDRESS` of the view (default: those of the country in the configuration)")
 }
 
+// newViewClient returns sharedViewClient if that is set, since nothing closes a client's connections before they are idle.
 func (app *application) newViewClient() *viewservice.Client {
-	return &viewservice.Client{Log: app.logClient, Timeout: app.timeout}
+	return cmp.Or(app.sharedViewClient, &viewservice.Client{Log: app.logClient, Timeout: app.timeout})
+}
+
+func newHistoryCheck(command *cobra.Command) *viewservice.HistoryCheck {
+	return &viewservice.HistoryCheck{AllowsOutage: command.Flags().Changed("min-position")}
 }
 
 // newViewQuery returns the query of one shard.
 func (app *application) newViewQuery(command *cobra.Command, shard entry.ShardName) (query viewservice.Query, err error) {
 	flags := command.Flags()
-	query = viewservice.Query{Shard: shard, Addresses: []string{flags.Lookup("view").Value.String()}}
+	query = viewservice.Query{Shard: shard, Addresses: []string{flags.Lookup("view").Value.String()}, History: newHistoryCheck(command)}
 	if query.Addresses[0] == "" {
 		config, err := app.loadConfig()
 		if err != nil {
@@ -77,7 +82,7 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 
 // newReaderOfShards is newShipmentReader for the results of resolveReadShards. key is that of custody.AssignMinPosition.
 func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName, key string) (*custody.Reader, error) {
-	source := viewservice.Source{Client: cmp.Or(app.sharedViewClient, app.newViewClient()), Addresses: map[entry.ShardName][]string{}}
+	source := viewservice.Source{Client: app.newViewClient(), Addresses: map[entry.ShardName][]string{}, History: newHistoryCheck(command)}
 	reader := &custody.Reader{Source: source, Log: app.logClient, Timeout: source.Client.Timeout, RequiresCurrentRows: !command.Flags().Changed("min-position")}
 	for _, shard := range covered {
 		query, err := app.newViewQuery(command, shard)

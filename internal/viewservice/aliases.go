@@ -28,7 +28,7 @@ func FindOtherHostLinks(ctx context.Context, views *Client, query Query, keys []
 	if err != nil {
 		return nil, err
 	}
-	source := Source{views, map[entry.ShardName][]string{query.Shard: query.Addresses}}
+	source := Source{Client: views, Addresses: map[entry.ShardName][]string{query.Shard: query.Addresses}, History: &HistoryCheck{}}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)

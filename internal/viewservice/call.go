@@ -40,6 +40,8 @@ type Query struct {
 	Addresses   []string
 	Shard       entry.ShardName
 	MinPosition uint64
+	// History, if not nil, rejects the answer of a view whose history the shard has abandoned.
+	History *HistoryCheck
 	// otherShards are further shards that the answer covers, so the view's key must be able to read them too.
 	otherShards []entry.ShardName
 }
@@ -102,7 +104,7 @@ func (c *Client) getService(ctx context.Context, address string, shard entry.Sha
 func callView[Response any](ctx context.Context, c *Client, address string, query Query, deadline time.Time, call Call[Response]) (*Response, error) {
 	connectCtx, cancelConnect := context.WithDeadline(ctx, deadline.Add(refusalTimeout))
 	defer cancelConnect()
-	ctx, cancel := transport.WithResponseTimeout(ctx, time.Until(deadline)+refusalTimeout)
+	callCtx, cancel := transport.WithResponseTimeout(ctx, time.Until(deadline)+refusalTimeout)
 	defer cancel(nil)
 	for _, shard := range query.otherShards {
 		if _, err := c.getService(connectCtx, address, shard); err != nil {
@@ -113,7 +115,10 @@ func callView[Response any](ctx context.Context, c *Client, address string, quer
 	if err != nil {
 		return nil, err
 	}
-	response, err := callUntilDeadline(ctx, service, query, deadline, call)
+	response, err := callUntilDeadline(callCtx, service, query, deadline, call)
+	if err == nil {
+		err = query.History.checkView(ctx, c, viewShard{address, query.Shard}, response.Header().Get(cursorHeader))
+	}
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)
 	} else if err != nil {

@@ -75,7 +75,7 @@ func startReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.L
 // startInterceptedReader serves views of nl/rtm and nl/ams. intercept handles each call of method on either, and must call serve.
 func startInterceptedReader(t *testing.T, cluster *fakecluster.Cluster, otherLog *logtest.Log, method string, intercept func(log *logtest.Log, v *view.View, serve func(*view.View))) *custody.Reader {
 	logClient := cluster.NewClient(cluster.Country.AdminSigner)
-	source := Source{&Client{Log: logClient, Timeout: time.Minute}, map[entry.ShardName][]string{}}
+	source := Source{Client: &Client{Log: logClient, Timeout: time.Minute}, Addresses: map[entry.ShardName][]string{}}
 	reader := &custody.Reader{Source: source, Log: logClient, Timeout: time.Minute}
 	for shard, log := range map[entry.ShardName]*logtest.Log{"nl/rtm": cluster.Log, "nl/ams": otherLog} {
 		listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))

@@ -29,7 +29,7 @@ func TestExpiredCandidatesNeedThePermissionInEveryShard(t *testing.T) {
 	t.Cleanup(func() { _ = v.Close() })
 	custody.IndexHoldings(v)
 	addresses := []string{listener.Addr().String()}
-	source := Source{&Client{Log: logClient, Timeout: time.Minute}, map[entry.ShardName][]string{"nl/ams": addresses, "nl/rtm": addresses}}
+	source := Source{Client: &Client{Log: logClient, Timeout: time.Minute}, Addresses: map[entry.ShardName][]string{"nl/ams": addresses, "nl/rtm": addresses}}
 	candidates, err := source.ListExpiredCandidates(t.Context(), view.Positions{"nl/ams": otherLog.GetPosition(), "nl/rtm": cluster.Log.GetPosition()}, "carrier")
 	if err != nil || len(candidates.Positions) != 2 || !slices.Equal(candidates.Keys, []string{"container"}) {
 		t.Errorf("ListExpiredCandidates = %+v, %v; expected two positions and container", candidates, err)

@@ -74,7 +74,13 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(response), nil
+	cursor, err := h.view.GetCursor(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	result := connect.NewResponse(response)
+	result.Header().Set(cursorHeader, cursor.String())
+	return result, nil
 }
 
 // readCoveredShards calls read, whose answer also covers the predecessor of shard, between two checks of the caller's permission there.

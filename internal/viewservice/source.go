@@ -19,10 +19,12 @@ type Source struct {
 	Client *Client
 	// Addresses lists at least one view for each shard.
 	Addresses map[entry.ShardName][]string
+	// History is that of each Query.
+	History *HistoryCheck
 }
 
 func (s Source) addAddresses(query custody.Query) Query {
-	return Query{Addresses: s.Addresses[query.Shard], Shard: query.Shard, MinPosition: query.MinPosition}
+	return Query{Addresses: s.Addresses[query.Shard], Shard: query.Shard, MinPosition: query.MinPosition, History: s.History}
 }
 
 // ReadRows implements custody.Source.
@@ -87,7 +89,7 @@ func (s Source) ListIndexedKeys(ctx context.Context, query *custody.Query, after
 // ListExpiredCandidates implements custody.Source. It asks only views that Addresses lists for every shard.
 func (s Source) ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (custody.ExpiredCandidates, error) {
 	shards := slices.Sorted(maps.Keys(minPositions))
-	query := Query{Addresses: slices.Clone(s.Addresses[shards[0]]), Shard: shards[0], MinPosition: minPositions[shards[0]]}
+	query := Query{Addresses: slices.Clone(s.Addresses[shards[0]]), Shard: shards[0], MinPosition: minPositions[shards[0]], History: s.History}
 	var otherQueries []*api.ViewQuery
 	for _, shard := range shards[1:] {
 		query.Addresses = slices.DeleteFunc(query.Addresses, func(address string) bool { return !slices.Contains(s.Addresses[shard], address) })

@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // Cluster is a Source on a shard's replicas. Set the exported fields before its first use.
@@ -35,6 +36,8 @@ type Cluster struct {
 	mutex sync.Mutex
 	// headPosition is the highest size of a head seen so far.
 	headPosition uint64
+	// streamHead is the largest head under which a stream has returned records. Later streams must continue its history.
+	streamHead proof.Head
 
 	// lacksMajority is whether the last result of GetHeadPosition was unconfirmed, or a search has found no majority since.
 	lacksMajority atomic.Bool
@@ -54,7 +57,7 @@ func (c *Cluster) GetPublicKey() entry.PublicKey { return c.Client.GetSigner().G
 // that it can reach, and never one below an earlier result.
 func (c *Cluster) GetHeadPosition(ctx context.Context) (uint64, error) {
 	requestedAt := time.Now()
-	head, isConfirmed, err := c.Client.GetHead(ctx, c.Shard, 0)
+	head, isConfirmed, err := c.fetchHead(ctx)
 	if isConfirmed {
 		c.Staleness.AddConfirmation(requestedAt, head.Size)
 	}
@@ -64,11 +67,32 @@ func (c *Cluster) GetHeadPosition(ctx context.Context) (uint64, error) {
 
 // GetConfirmedHeadPosition implements Source.
 func (c *Cluster) GetConfirmedHeadPosition(ctx context.Context) (uint64, error) {
-	head, isConfirmed, err := c.Client.GetHead(ctx, c.Shard, 0)
+	head, isConfirmed, err := c.fetchHead(ctx)
 	if err == nil && !isConfirmed {
 		return 0, entry.Errorf(entry.CodeNoQuorum, "no majority of the replicas of shard %s confirms its head at position %d", c.Shard, head.Size)
 	}
 	return c.raiseHeadPosition(head.Size), err
+}
+
+// fetchHead is client.Client.GetHead that fails with entry.CodeTruncated if a majority confirms a head below an earlier one.
+func (c *Cluster) fetchHead(ctx context.Context) (_ proof.Head, isConfirmed bool, _ error) {
+	knownSize := c.raiseHeadPosition(0)
+	head, isConfirmed, err := c.Client.GetHead(ctx, c.Shard, 0)
+	if isConfirmed && head.Size < knownSize {
+		return proof.Head{}, false, entry.Errorf(entry.CodeTruncated,
+			"shard %s was rolled back: a majority confirms a head of size %d after signing one of size %d; restart the view to accept the loss", c.Shard, head.Size, knownSize)
+	}
+	return head, isConfirmed, err
+}
+
+// advanceStreamHead returns streamHead after replacing it with head, if that is larger.
+func (c *Cluster) advanceStreamHead(head proof.Head) proof.Head {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.headPosition = max(c.headPosition, head.Size); head.Size > c.streamHead.Size {
+		c.streamHead = head
+	}
+	return c.streamHead
 }
 
 func (c *Cluster) raiseHeadPosition(position uint64) uint64 {
@@ -128,7 +152,7 @@ func (c *Cluster) GetTombstone(ctx context.Context, position uint64) (*entry.Tom
 // OpenStream implements Source.
 func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream, error) {
 	consumerOptions := client.ConsumerOptions{
-		Start: options.Start, HeadFile: c.HeadFile, Relays: c.Relays,
+		Start: options.Start, HeadFile: c.HeadFile, Relays: c.Relays, KnownHead: c.advanceStreamHead(proof.Head{}),
 		OnAlarm: func(alarm client.Alarm) { c.OnAlarm(alarm.Err, true) },
 	}
 	if options.Checkpoint != 0 {
@@ -166,6 +190,6 @@ func (s *clusterStream) ReadRecords(ctx context.Context) ([]client.Record, error
 	if s.batch, err = s.Next(ctx); err != nil {
 		return nil, err
 	}
-	s.cluster.raiseHeadPosition(s.batch.Head.Size)
+	s.cluster.advanceStreamHead(s.batch.Head)
 	return s.batch.Records, nil
 }

@@ -48,3 +48,33 @@ func TestSearchContinuesWithOneReplicaThatHasTheHistory(t *testing.T) {
 		t.Errorf("FindRecords returned %d records and %v, expected the checkpoint at %d", len(records), err, position)
 	}
 }
+
+func TestConfirmedHeadBelowAnEarlierOneIsATruncation(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	restored := cluster.Log.Fork(cluster.Log.GetPosition())
+	cluster.Log.AppendCheckpoint()
+	source := &Cluster{Client: cluster.NewClient(cluster.Country.AdminSigner), Shard: fakecluster.Shard, ShardID: cluster.Log.ID}
+	testutil.Must(source.GetHeadPosition(t.Context()))
+	cluster.SetBehavior(fakecluster.Behavior{Log: restored})
+	_, err := source.GetConfirmedHeadPosition(t.Context())
+	testutil.RequireCode(t, err, entry.CodeTruncated)
+}
+
+func TestLaterStreamDoesNotContinueOnAnotherHistory(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	restored := cluster.Log.Fork(cluster.Log.GetPosition())
+	cluster.Log.Admin.AppendEvent("scan", "container", "abandoned")
+	restored.Admin.AppendEvent("scan", "container", "current")
+	t.Setenv("TMPDIR", t.TempDir()) // receives the evidence
+	source := &Cluster{Client: cluster.NewClient(cluster.Country.AdminSigner), Shard: fakecluster.Shard, ShardID: cluster.Log.ID, OnAlarm: func(*entry.Error, bool) {}}
+	readFirstRecords := func() error {
+		stream := testutil.Must(source.OpenStream(t.Context(), StreamOptions{}))
+		defer stream.Close()
+		_, err := stream.ReadRecords(t.Context())
+		return err
+	}
+	testutil.RequireNoError(t, readFirstRecords())
+	testutil.RequireNoError(t, readFirstRecords())
+	cluster.SetBehavior(fakecluster.Behavior{Log: restored})
+	testutil.RequireCode(t, readFirstRecords(), entry.CodeForkDetected)
+}

@@ -39,6 +39,13 @@ func (s *Subscriber) ObserveHead(size uint64) {
 	}
 }
 
+// LimitObservedHead withdraws the reports of ObserveHead above maxSize.
+func (s *Subscriber) LimitObservedHead(maxSize uint64) {
+	s.lag.mutex.Lock()
+	defer s.lag.mutex.Unlock()
+	s.lag.headSize = min(s.lag.headSize, maxSize)
+}
+
 // getBacklog returns the number of records under the largest head that have not arrived.
 func (s *Subscriber) getBacklog() (uint64, queueState) {
 	s.lag.mutex.Lock()

@@ -33,6 +33,9 @@ type Page struct {
 	sender *sender
 }
 
+// GetConnection returns a comparable value that identifies the connection on which p arrived.
+func (p Page) GetConnection() any { return p.sender }
+
 func (p Page) countBytes() int {
 	const overheadBytes = 256
 	return overheadBytes + len(p.Records) + len(p.Head) + overheadBytes*len(p.ConsistencyProof)

@@ -64,6 +64,10 @@ type Behavior struct {
 	OmittedPositions []uint64
 	// IsBackfilling fails each FindPositions with CodeRangeUnavailable.
 	IsBackfilling bool
+	// LacksCheckpoints fails each GetCheckpoint with CodeRangeUnavailable.
+	LacksCheckpoints bool
+	// UnprovablePosition, if not 0, fails each GetLeafProof of that position, as if its segment were in an unreachable object store.
+	UnprovablePosition uint64
 	// LacksGrantHistory fails each GetWriterState without IgnoreAcceptance.
 	LacksGrantHistory bool
 	// HeadSigners replace the majority that signs the heads of every shard but the registry.

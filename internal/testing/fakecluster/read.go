@@ -221,6 +221,9 @@ func (s *readService) GetCheckpoint(ctx context.Context, request *connect.Reques
 	if err != nil {
 		return nil, err
 	}
+	if served.behavior.LacksCheckpoints {
+		return nil, entry.Errorf(entry.CodeRangeUnavailable, "this replica has not backfilled position %d", request.Msg.GetMaxPosition())
+	}
 	response := &api.GetCheckpointResponse{Head: served.encodeHead(), RegistryPosition: served.getRegistryPosition()}
 	for position := cmp.Or(request.Msg.GetMaxPosition(), served.size); position > 0 && response.Record == nil; position-- {
 		if state := served.GetVerdict(position).State; state != nil && !slices.Contains(served.behavior.OmittedPositions, position) {

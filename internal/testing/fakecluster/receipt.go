@@ -20,6 +20,9 @@ func (s *readService) GetLeafProof(ctx context.Context, request *connect.Request
 	if err != nil {
 		return nil, err
 	}
+	if position == served.behavior.UnprovablePosition {
+		return nil, entry.Errorf(entry.CodeRangeUnavailable, "position %d is evicted", position)
+	}
 	chainHash := served.GetChainHash(position)
 	leafHash := proof.HashLeaf(chainHash[:])
 	return connect.NewResponse(&api.GetLeafProofResponse{LeafHash: leafHash[:], InclusionProof: transport.EncodeHashes(served.ProveRecord(position, size).InclusionPath)}), nil

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -17,15 +19,16 @@ import (
 // CursorStore remembers how far the proxy has delivered each shard, so that a subscriber that resumes from
 // a bare position does not continue one history with another. It is safe for concurrent use.
 type CursorStore struct {
-	client    *client.Client
-	directory string
+	client     *client.Client
+	directory  string
+	fileSystem vfs.FS
 
 	mutex  sync.Mutex                // guards states, their values and their files
 	states map[string]*deliveryState // by path
 }
 
-// A shard has two independent files, and each read is recorded in one. A bounded read uses the fallback
-// if the primary's cursor cannot be checked, as when only a lagging replica answers: it may be of another history.
+// A shard has two independent files, and each read is recorded in one. A read uses the fallback if the primary's
+// cursor cannot be checked, as when only a lagging replica answers or its segment is in an unreachable object store: it may be of another history.
 const (
 	primaryExtension  = ".cursor"
 	fallbackExtension = ".cursor-fallback"
@@ -41,7 +44,7 @@ type deliveryState struct {
 
 // NewCursorStore returns the store in the proxy's state directory.
 func NewCursorStore(logClient *client.Client, directory string) *CursorStore {
-	return &CursorStore{client: logClient, directory: directory, states: map[string]*deliveryState{}}
+	return &CursorStore{client: logClient, directory: directory, fileSystem: vfs.Default, states: map[string]*deliveryState{}}
 }
 
 // BeginRead fails if the caller may have read up to resumedPosition in a history that the shard has given up. That is 0
@@ -49,7 +52,7 @@ func NewCursorStore(logClient *client.Client, directory string) *CursorStore {
 // Its first call repeats the check, since a restore can precede the first batch. Later batches extend that one's chain.
 func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resumedPosition uint64, isSubscription bool) (recordDelivery func(client.Cursor) error, _ error) {
 	extension := primaryExtension
-	checkCursors := func() (func(client.Cursor), error) {
+	checkCursors := func() (func(client.Cursor) error, error) {
 		recordCursor, err := s.beginRecording(ctx, shard, extension, resumedPosition)
 		if err == nil && resumedPosition != 0 {
 			_, err = s.beginRecording(ctx, shard, fallbackExtension, resumedPosition)
@@ -57,8 +60,8 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 		return recordCursor, err
 	}
 	recordCursor, err := checkCursors()
-	// A subscription would outlast the failure, and advance the fallback beyond a lagging replica too.
-	if err != nil && resumedPosition == 0 && !isSubscription && entry.GetCode(err) != entry.CodeCorruptData {
+	// Without a majority, a subscription would outlast the failure, and advance the fallback beyond a lagging replica too.
+	if err != nil && resumedPosition == 0 && entry.GetCode(err) != entry.CodeCorruptData && (!isSubscription || s.hasMajority(ctx, shard)) {
 		extension = fallbackExtension
 		recordCursor, err = checkCursors()
 	}
@@ -74,13 +77,17 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 			}
 			isFirstBatch = false
 		}
-		recordCursor(delivered)
-		return nil
+		return recordCursor(delivered)
 	}, nil
 }
 
+func (s *CursorStore) hasMajority(ctx context.Context, shard entry.ShardName) bool {
+	_, isConfirmed, _ := s.client.GetHead(ctx, shard, 0)
+	return isConfirmed
+}
+
 // beginRecording is BeginRead for the shard's file with extension. It fails if that file's cursor cannot be checked.
-func (s *CursorStore) beginRecording(ctx context.Context, shard entry.ShardName, extension string, resumedPosition uint64) (func(client.Cursor), error) {
+func (s *CursorStore) beginRecording(ctx context.Context, shard entry.ShardName, extension string, resumedPosition uint64) (func(client.Cursor) error, error) {
 	path := filepath.Join(s.directory, strings.ReplaceAll(string(shard), "/", ".")+extension)
 	checked, err := s.loadState(path)
 	if err != nil {
@@ -104,15 +111,23 @@ func (s *CursorStore) beginRecording(ctx context.Context, shard entry.ShardName,
 			"resume with after=POSITION:CHAIN_HASH, or read from the start", state.AbandonedPosition, shard)
 	}
 	abandonedCount := state.AbandonedCount
-	return func(delivered client.Cursor) {
+	return func(delivered client.Cursor) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if state.AbandonedCount != abandonedCount {
-			state.AbandonedPosition = max(state.AbandonedPosition, delivered.Position)
-		} else if delivered.Position > state.Latest.Position {
-			state.Latest = delivered
+		next := *state
+		if next.AbandonedCount != abandonedCount {
+			next.AbandonedPosition = max(next.AbandonedPosition, delivered.Position)
+		} else if delivered.Position > next.Latest.Position {
+			next.Latest = delivered
 		}
-		logFailure("save a cursor", writeState(path, state))
+		if next == *state {
+			return nil
+		}
+		if err := s.writeState(path, next, state.Latest.Position == 0); err != nil {
+			return entry.Errorf(entry.CodeUnavailable, "save the cursor of shard %s: %v", shard, err)
+		}
+		*state = next
+		return nil
 	}, nil
 }
 
@@ -121,7 +136,7 @@ func (s *CursorStore) loadState(path string) (deliveryState, error) {
 	defer s.mutex.Unlock()
 	if s.states[path] == nil {
 		var state deliveryState
-		data, err := os.ReadFile(path)
+		data, err := s.readFile(path)
 		if len(data) > 0 {
 			_, err = binary.Decode(data, binary.BigEndian, &state)
 		}
@@ -133,11 +148,27 @@ func (s *CursorStore) loadState(path string) (deliveryState, error) {
 	return *s.states[path], nil
 }
 
-// writeState overwrites less than a sector in place. It does not sync, which would delay each delivery.
-func writeState(path string, state *deliveryState) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+func (s *CursorStore) readFile(path string) ([]byte, error) {
+	file, err := s.fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// writeState durably overwrites less than a sector in place.
+func (s *CursorStore) writeState(path string, state deliveryState, mayBeNewFile bool) error {
+	file, err := s.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(binary.Write(file, binary.BigEndian, state), file.Close())
+	if err := errors.Join(binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, state), file.SyncData(), file.Close()); err != nil || !mayBeNewFile {
+		return err
+	}
+	directory, err := s.fileSystem.OpenDir(s.directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
@@ -107,4 +109,35 @@ func TestHistoryThatIsAbandonedBeforeTheFirstBatchIsDetected(t *testing.T) {
 		}
 		testutil.RequireCode(t, err, entry.CodeChainMismatch)
 	}
+}
+
+func TestDeliveryIsRecordedBeforeAPowerFailure(t *testing.T) {
+	t.Parallel()
+	cluster, disk := fakecluster.Start(t, 1), vfs.NewCrashableMem()
+	logClient := cluster.NewClient(cluster.Country.AdminSigner)
+	store := NewCursorStore(logClient, "/")
+	store.fileSystem = disk
+	recordDelivery := testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))
+	for _, abandonedPosition := range []uint64{5, 20} {
+		testutil.RequireNoError(t, recordDelivery(client.Cursor{Position: abandonedPosition}))
+		restarted := NewCursorStore(logClient, "/")
+		restarted.fileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
+		_, err := restarted.BeginRead(t.Context(), fakecluster.Shard, abandonedPosition, true)
+		testutil.RequireCode(t, err, entry.CodeChainMismatch)
+	}
+}
+
+func TestSubscriptionBeginsWhileAnEarlierDeliveryIsEvicted(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.Start(t, 1)
+	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), t.TempDir())
+	evicted := client.Cursor{Position: 1, ChainHash: cluster.Log.GetChainHash(1)}
+	testutil.RequireNoError(t, testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(evicted))
+	cluster.SetBehavior(fakecluster.Behavior{UnprovablePosition: evicted.Position})
+	recordDelivery, err := store.BeginRead(t.Context(), fakecluster.Shard, 0, true)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, recordDelivery(client.Cursor{Position: 20}))
+	cluster.SetBehavior(fakecluster.Behavior{})
+	_, err = store.BeginRead(t.Context(), fakecluster.Shard, 20, true)
+	testutil.RequireCode(t, err, entry.CodeChainMismatch)
 }
