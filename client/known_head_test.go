@@ -60,3 +60,24 @@ func TestConsumerStartsBeforeTheFirstCheckpointBesideABackfillingAndAStoppedRepl
 		requireRecords(t, consumer, f.Log, 4)
 	})
 }
+
+// replaceSigners gives the shard new replicas, and ends the former set at endPosition, as a move after a restore does.
+func (f *fixture) replaceSigners(endPosition uint64) {
+	f.Country.Configure(entry.AddReplicaSet{Shard: shard, Nodes: []uint16{3}, StartPosition: 1}, entry.EndReplicaSet{Shard: shard, EndPosition: endPosition})
+}
+
+func TestKeptHeadProvesAForkAfterItsSignersWereReplacedBelowIt(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 8)
+		options := client.ConsumerOptions{HeadFile: newHeadFile(t)}
+		consumer, _ := f.newConsumer(options)
+		requireRecords(t, consumer, f.Log, 1)
+		consumer.Close()
+
+		f.SetBehavior(fakecluster.Behavior{Log: f.forkLog(4, 20), HeadSigners: f.Country.NodeSigners[2:]})
+		f.replaceSigners(4)
+		f.client = f.NewClient(f.scanner.Signers[0])
+		consumer, _ = f.newConsumer(options)
+		f.requireConflict(consumer, entry.CodeForkDetected)
+	})
+}

@@ -96,11 +96,11 @@ func (t *headTracker) loadHead(ctx context.Context, c *cluster, path string, rou
 	head, err := proof.ParseHead(note)
 	if err == nil {
 		// Replicas that the Client's copy of the registry does not list yet may have signed the head.
-		snapshot, registryErr := c.confirmRegistry(ctx, route.shard.GetCountry(), func(state *Registry) bool { return state.VerifyHead(route.shard, head) == nil })
+		snapshot, registryErr := c.confirmRegistry(ctx, route.shard.GetCountry(), func(state *Registry) bool { return state.VerifyKeptHead(route.shard, head) == nil })
 		if registryErr != nil {
 			return entry.Errorf(entry.GetCode(registryErr), "head file %s cannot be checked yet: %s", path, entry.AsError(registryErr).Message)
 		}
-		err = snapshot.state.VerifyHead(route.shard, head)
+		err = snapshot.state.VerifyKeptHead(route.shard, head)
 	}
 	if err != nil {
 		return entry.Errorf(entry.CodeInvalidHead, "head file %s does not hold a signed head of shard %s (%v); if the cluster was recreated on purpose, delete the file",

@@ -108,6 +108,10 @@ func NewFileHeader(format string, shard entry.ShardName, registryLog RegistryLog
 // VerifyHeader checks the format, the version and the registry, and that heads belong to the shard
 // and have a majority. It returns the registry's state.
 func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Head) (*Registry, error) {
+	return h.verifyHeaderWith((*Registry).VerifyHead, format, trust, heads...)
+}
+
+func (h *FileHeader) verifyHeaderWith(verifyHead func(*Registry, entry.ShardName, proof.Head) error, format string, trust Trust, heads ...proof.Head) (*Registry, error) {
 	if h.Format != format {
 		return nil, entry.Errorf(entry.CodeUnsupportedVersion, "file has format %.80q, expected %q", h.Format, format)
 	}
@@ -127,7 +131,7 @@ func (h *FileHeader) VerifyHeader(format string, trust Trust, heads ...proof.Hea
 		return nil, err
 	}
 	for _, head := range heads {
-		if err := state.VerifyHead(h.Shard, head); err != nil {
+		if err := verifyHead(state, h.Shard, head); err != nil {
 			return nil, newProofError("%v", err)
 		}
 	}
@@ -218,7 +222,7 @@ func NewForkFile(shard entry.ShardName, registryLog RegistryLog, evidence proof.
 // Verify checks that both heads have a majority and that they conflict. It returns the names of the
 // current nodes that signed both.
 func (f *ForkFile) Verify(trust Trust) ([]string, error) {
-	state, err := f.VerifyHeader(FormatFork, trust, f.First, f.Second)
+	state, err := f.verifyHeaderWith((*Registry).VerifyKeptHead, FormatFork, trust, f.First, f.Second)
 	if err != nil {
 		return nil, err
 	}

@@ -96,6 +96,13 @@ func (app *application) checkHeadOrigins(ctx context.Context, pattern string, he
 			} else if err != nil {
 				return err
 			}
+			state, err := logClient.GetCachedRegistry(ctx, country)
+			if err != nil {
+				return err
+			}
+			if isRecovery && state.VerifyHead(shard, head) != nil && state.VerifyKeptHead(shard, head) == nil {
+				return entry.Errorf(entry.CodeTruncated, "a kept head shows %d entries of shard %s, but its signers were replaced at an earlier position: those entries were lost; %s", head.Size, shard, advice)
+			}
 		}
 	}
 	return nil

@@ -223,6 +223,18 @@ func (s *State) VerifyHead(name entry.ShardName, head proof.Head) error {
 	return newestSetErr
 }
 
+// VerifyKeptHead is VerifyHead for a head that was verified under an earlier registry. The replica set need not cover its
+// size, since a restore can lose the head and then end the set below it. Such a head shows a loss or a fork, and vouches for no record.
+func (s *State) VerifyKeptHead(name entry.ShardName, head proof.Head) error {
+	err := s.VerifyHead(name, head)
+	if shard := s.shards[name]; err != nil && head.Origin == shard.Origin && slices.ContainsFunc(shard.ReplicaSets, func(set ReplicaSet) bool {
+		return proof.VerifyHead(head, s.ListReplicaKeys(set)) == nil
+	}) {
+		return nil
+	}
+	return err
+}
+
 // SelectHeadSignatures returns unverified signatures whose validity implies that VerifyHead
 // succeeds, or nil. See proof.Head.SelectMajority.
 func (s *State) SelectHeadSignatures(name entry.ShardName, head proof.Head) []signature.Item {

@@ -1,6 +1,6 @@
 import { Country } from "./country.js";
 import { ChainlogError, ensure } from "./errors.js";
-import { type Head, verifyHead } from "./head.js";
+import { type Head, verifyKeptHead } from "./head.js";
 import { verifyInheritedHead } from "./inheritance.js";
 import type { SigningKey } from "./keys.js";
 import { verifyConsistency } from "./merkle.js";
@@ -87,7 +87,7 @@ export class Client {
     let head = await this.getHead(shard);
     const registered = (await this.getRegistry(shard)).getShard(shard);
     const replay = new Replay(createInitialState(registered.id));
-    for (const note of knownHeads) await this.checkExtension(shard, verifyHead(note, registered), head);
+    for (const note of knownHeads) await this.checkExtension(shard, verifyKeptHead(note, registered), head);
     while (replay.position < head.size) {
       replay.expectHead(head);
       while (replay.position < head.size) {

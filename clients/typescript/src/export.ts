@@ -5,7 +5,7 @@ import { z } from "zod";
 import { Decoder, HASH_SIZE } from "./encoding.js";
 import { getErasureClaims } from "./erasure.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
-import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { type Head, verifyHead, verifyKeptHead, type WitnessPolicy } from "./head.js";
 import { verifyInheritedHead } from "./inheritance.js";
 import { decodePage, type HashedRecord } from "./record.js";
 import type { Shard } from "./registry.js";
@@ -159,7 +159,7 @@ export async function auditExport(directory: string, trust: Trust, options: Audi
   );
   const replay = await startReplay(directory, shard, firstPosition);
   replay.expectHead(head);
-  for (const note of options.knownHeads ?? []) replay.expectHead(verifyHead(note, shard));
+  for (const note of options.knownHeads ?? []) replay.expectHead(verifyKeptHead(note, shard));
 
   const report = { shard: shard.name, firstPosition, head, verifiedCount: 0, erasedCount: 0 };
   while (replay.position < head.size) {

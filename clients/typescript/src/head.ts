@@ -94,6 +94,15 @@ export function verifyHead(note: string, shard: Shard): Head {
   return head;
 }
 
+/**
+ * `verifyHead` for a head that was verified under an earlier registry. The replica set need not cover its size, since a
+ * restore can lose the head and then end the set below it. Such a head shows a loss or a fork, and vouches for no record.
+ */
+export function verifyKeptHead(note: string, shard: Shard): Head {
+  const replicaSets = shard.replicaSets.map(({ nodes }) => ({ nodes, start: 1n, end: undefined }));
+  return verifyHead(note, { ...shard, replicaSets });
+}
+
 /** Parses a witness's C2SP verifier key. */
 export function parseWitnessKey(text: string): Witness {
   const [, name, keyId, encoded] = /^([^\s+]+)\+([0-9a-f]{8})\+(\S+)$/.exec(text) ?? [];

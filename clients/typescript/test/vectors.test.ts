@@ -4,7 +4,14 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decodeEntry } from "../src/entry.js";
 import { catchError, ChainlogError } from "../src/errors.js";
-import { checkCosignatures, getCosignatureTime, parseHead, parseWitnessKey, verifyHead } from "../src/head.js";
+import {
+  checkCosignatures,
+  getCosignatureTime,
+  parseHead,
+  parseWitnessKey,
+  verifyHead,
+  verifyKeptHead,
+} from "../src/head.js";
 import { SigningKey, verifyForkEvidence, verifyProof } from "../src/index.js";
 import { verifyConsistency, verifyInclusion } from "../src/merkle.js";
 import { computeCommitment, computeDigest, computeKeyHash, signEvents } from "../src/record.js";
@@ -144,6 +151,14 @@ test("fork evidence holds only for conflicting heads", () => {
   assert.throws(() => verifyForkEvidence(JSON.stringify({ ...vectors.fork, ...identical }), trust), {
     code: "invalid_proof",
   });
+});
+
+test("a kept head stays valid after its replica set has ended below it", () => {
+  const shard = registry.getShard(shardLog.name);
+  const ended = { ...shard, replicaSets: shard.replicaSets.map((set) => ({ ...set, end: 1n })) };
+  assert.throws(() => verifyHead(shardLog.head, ended), { code: "invalid_head" });
+  assert.equal(verifyKeptHead(shardLog.head, ended).size, parseHead(shardLog.head).size);
+  assert.throws(() => verifyKeptHead(shardLog.head, { ...shard, replicaSets: [] }), { code: "invalid_head" });
 });
 
 test("a log that is shorter than a known head, or differs from one, fails", () => {

@@ -181,7 +181,13 @@ func (a *auditor) checkFirstPosition(ctx context.Context, head proof.Head) error
 // addKeptHead checks a head that the audit will not pass by a consistency proof instead.
 func (a *auditor) addKeptHead(ctx context.Context, kept, head proof.Head) error {
 	if err := a.source.VerifyHead(ctx, kept); entry.GetCode(err) == entry.CodeInvalidHead {
-		a.unsignedConflicts = append(a.unsignedConflicts, *newForkFailure(kept), *newTruncationFailure(kept, head))
+		state, err := a.source.GetRegistry(ctx)
+		if err != nil {
+			return err
+		}
+		if state.VerifyKeptHead(a.report.Shard, kept) != nil {
+			a.unsignedConflicts = append(a.unsignedConflicts, *newForkFailure(kept), *newTruncationFailure(kept, head))
+		}
 		a.unsignedHeads = append(a.unsignedHeads, kept)
 	} else if err != nil {
 		return err

@@ -105,3 +105,11 @@ func TestUnsignedKeptHeadDoesNotFailALaterAudit(t *testing.T) {
 	report := runAudit(t, audittest.NewSource(log), options)
 	testutil.RequireNoError(t, report.GetError())
 }
+
+func TestKeptHeadProvesATruncationAfterItsSignersWereReplacedBelowIt(t *testing.T) {
+	log := buildLog(t)
+	kept, restored := log.GetHead(), log.Fork(15)
+	log.Country.Configure(entry.AddReplicaSet{Shard: log.Name, Nodes: []uint16{3}, StartPosition: 16}, entry.EndReplicaSet{Shard: log.Name, EndPosition: 15})
+	report := runAudit(t, audittest.NewSource(restored), audit.Options{KeptHeads: []proof.Head{kept}})
+	testutil.RequireCode(t, report.GetError(), entry.CodeTruncated)
+}
