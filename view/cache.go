@@ -55,6 +55,7 @@ func (v *View) openCaches() error {
 		return entry.Errorf(entry.CodeInvalidArgument, "%v; give each running view its own cache directory", err)
 	}
 	retained := map[string]bool{cacheLockName: true}
+	err = v.retainForeignReferences(retained)
 	for _, shard := range v.shards.Load().byName {
 		retained[shard.id.String()], retained[shard.getSavedStateName()], retained[shard.getRowReferenceName()] = true, true, true
 		err = errors.Join(err, shard.openCache())
@@ -69,6 +70,26 @@ func (v *View) openCaches() error {
 	}
 	v.unlockCache = lock.Close
 	return nil
+}
+
+// retainForeignReferences reports the rows that a view of another user has left in shared memory. It moves
+// their references to names that no shard overwrites, so that each start reports them until they are gone.
+func (v *View) retainForeignReferences(retainedNames map[string]bool) error {
+	files, err := os.ReadDir(v.getChunkDirectory())
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != rowReferenceSuffix {
+			continue
+		}
+		path := filepath.Join(v.getChunkDirectory(), file.Name())
+		if directory, isFound := (rowfile.Location{ReferencePath: path}).FindForeignDirectory(); isFound {
+			name := "foreign-" + filepath.Base(directory) + rowReferenceSuffix
+			retainedPath := filepath.Join(v.getChunkDirectory(), name)
+			v.options.Logger.Error("no tombstone reaches the rows that another user's view has left in shared memory; delete the directory and its reference",
+				"directory", directory, "reference", retainedPath)
+			retainedNames[name], err = true, errors.Join(err, os.Rename(path, retainedPath))
+		}
+	}
+	return err
 }
 
 func (v *View) getChunkDirectory() string {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -50,7 +49,7 @@ func (s *shardStore) getOwner(m *storedManifest) manifestOwner {
 }
 
 // updateAttestations applies the attest and revoke entries after attestedThrough. Applying one twice has no effect.
-func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
+func (s *shardStore) updateAttestations(log Log) error {
 	position := log.GetPosition()
 	start := max(s.attestedThrough, s.getOldestCheckpoint(position))
 	// A grant's attestations precede its revocation.
@@ -67,7 +66,7 @@ func (s *shardStore) updateAttestations(log *storage.ShardStore) error {
 }
 
 // updateHolders reads the subjects and keys of the attesters' grants.
-func (s *shardStore) updateHolders(log *storage.ShardStore) {
+func (s *shardStore) updateHolders(log Log) {
 	getRecords := func(positions []uint64) (records []entry.Record, err error) {
 		records = make([]entry.Record, len(positions))
 		for index := 0; index < len(positions) && err == nil; index++ {
@@ -89,12 +88,9 @@ func (s *shardStore) updateHolders(log *storage.ShardStore) {
 func (s *shardStore) applyEntry(position uint64, decoded *entry.Entry) {
 	if decoded.Kind != entry.KindAttest {
 		isRevoked := func(a snapshot.Attester) bool {
-			if decoded.Kind == entry.KindRevoke {
-				return a.Grant == decoded.Revoke.Grant
-			}
-			// The zero state is that of a pruned grant.
+			// The zero state is that of a pruned grant, which has ended. A revocation of an ancestor sets RevokedAt too.
 			grant := s.getGrant(a.Grant)
-			return grant.RevokedAt == position || grant.Position != a.Grant && decoded.RevokeKey != nil && a.Key == decoded.RevokeKey.PublicKey
+			return grant.RevokedAt == position || grant.Position != a.Grant
 		}
 		for _, manifest := range s.manifests {
 			manifest.attesters = slices.DeleteFunc(manifest.attesters, isRevoked)

@@ -3,6 +3,7 @@ package snapshotstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
+// errUnreadableTombstones reports that the chunks may have rows whose tombstones the replica cannot read.
+var errUnreadableTombstones = errors.New("the tombstones are unreadable")
+
 // erasureSet holds the targets of the tombstones in a range of positions that ends at through.
 type erasureSet struct {
 	snapshot.Erasures
@@ -20,7 +24,7 @@ type erasureSet struct {
 }
 
 // extend adds the next batch of tombstones, up to position.
-func (e *erasureSet) extend(log *storage.ShardStore, position uint64) (err error) {
+func (e *erasureSet) extend(log Log, position uint64) (err error) {
 	e.through, err = visitEntries(log, entry.KindTombstone, e.through, position, func(position uint64, decoded *entry.Entry) {
 		e.AddTombstone(position, decoded.Tombstone)
 	})
@@ -28,7 +32,7 @@ func (e *erasureSet) extend(log *storage.ShardStore, position uint64) (err error
 }
 
 // loadUploadErasures returns every tombstone since the manifest's checkpoint. The caller holds m.uploadMutex.
-func (m *storedManifest) loadUploadErasures(log *storage.ShardStore) (*erasureSet, error) {
+func (m *storedManifest) loadUploadErasures(log Log) (*erasureSet, error) {
 	erasures := &m.uploadErasures
 	erasures.through = max(erasures.through, m.Checkpoint)
 	for position := log.GetPosition(); erasures.through < position; {
@@ -40,7 +44,7 @@ func (m *storedManifest) loadUploadErasures(log *storage.ShardStore) (*erasureSe
 }
 
 // checkStubs fails unless each stub of chunk cites the first tombstone since the manifest's checkpoint that matches its row.
-func (m *storedManifest) checkStubs(log *storage.ShardStore, chunk *snapshot.Chunk) error {
+func (m *storedManifest) checkStubs(log Log, chunk *snapshot.Chunk) error {
 	if chunk == nil || chunk.StubCount == 0 {
 		return nil
 	}
@@ -58,7 +62,7 @@ func (m *storedManifest) checkStubs(log *storage.ShardStore, chunk *snapshot.Chu
 }
 
 // stubUpload applies to an uploaded chunk every tombstone since the manifest's checkpoint.
-func (m *storedManifest) stubUpload(log *storage.ShardStore, chunk []byte) ([]byte, error) {
+func (m *storedManifest) stubUpload(log Log, chunk []byte) ([]byte, error) {
 	m.uploadMutex.Lock()
 	defer m.uploadMutex.Unlock()
 	erasures, err := m.loadUploadErasures(log)
@@ -79,10 +83,16 @@ type erasurePoint struct {
 	ChainHash entry.Hash `json:"chain_hash"`
 }
 
-// isIn reports whether log is known to have the history up to p.
-func (p erasurePoint) isIn(log *storage.ShardStore) bool {
+// isIn reports whether the tombstones of log up to p.Position are those that p stands for. After an error, that is unknown.
+func (p erasurePoint) isIn(log Log) (bool, error) {
 	chainHash, err := log.GetChainHash(p.Position)
-	return err == nil && chainHash == p.ChainHash
+	if err == nil || errors.Is(err, storage.ErrNotStored) {
+		return err == nil && chainHash == p.ChainHash, nil
+	}
+	if positions, findErr := log.FindKind(entry.KindTombstone, 1, p.Position, 1); findErr == nil && len(positions) == 0 {
+		return true, nil
+	}
+	return false, fmt.Errorf("check the snapshots' erasure point at position %d: %w", p.Position, err)
 }
 
 func readErasurePoint(path string) (point erasurePoint, _ error) {
@@ -94,46 +104,59 @@ func readErasurePoint(path string) (point erasurePoint, _ error) {
 }
 
 // applyTombstones stubs the stored rows that the tombstones after s.erased match. If that point is
-// not in log, it applies every tombstone again.
-func (s *shardStore) applyTombstones(ctx context.Context, name entry.ShardName, log *storage.ShardStore) error {
+// not in log, it applies every tombstone again. If it cannot be checked, it stays for a later call.
+func (s *shardStore) applyTombstones(ctx context.Context, name entry.ShardName, log Log) error {
 	position := log.GetPosition()
-	if !s.erased.isIn(log) {
+	if len(s.manifests) == 0 && s.initialFiles == nil {
+		chainHash, err := log.GetChainHash(position)
+		if err == nil {
+			s.setErasurePoint(erasurePoint{position, chainHash})
+		}
+		return err
+	}
+	isInLog, checkErr := s.erased.isIn(log)
+	if !isInLog && checkErr == nil {
 		s.setErasurePoint(erasurePoint{})
 	}
-	for s.erased.Position < position {
-		erasures := erasureSet{through: s.erased.Position}
-		if len(s.manifests) == 0 && s.initialFiles == nil {
-			erasures.through = position
-		} else if err := erasures.extend(log, position); err != nil {
-			return err
+	for through := s.erased.Position; through < position; {
+		erasures := erasureSet{through: through}
+		if err := erasures.extend(log, position); err != nil {
+			return fmt.Errorf("%w after position %d: %w", errUnreadableTombstones, through, err)
 		}
-		chainHash, err := log.GetChainHash(erasures.through)
-		point := erasurePoint{erasures.through, chainHash}
-		if err == nil && !erasures.IsEmpty() {
-			if err := s.removeUnreadableMetadata(); err != nil {
+		if !erasures.IsEmpty() {
+			if err := s.stubChunks(ctx, name, log, &erasures.Erasures); err != nil {
 				return err
 			}
-			// A tombstone matches only earlier rows, so it would miss those of a history that log lacks.
-			err = s.removeManifests(func(manifest *storedManifest) bool {
-				return entry.GetCode(checkManifest(name, log, manifest.Manifest)) == entry.CodeInvalidArgument
-			})
-			if err == nil {
-				err = s.stubChunks(ctx, &erasures.Erasures, point)
-			}
-		} else if err == nil && len(s.manifests) != 0 {
-			// An earlier point is valid too, but after a restart its lookup could need the object store.
-			_ = s.writeErasurePoint(point)
 		}
+		if through = erasures.through; checkErr != nil {
+			continue
+		}
+		chainHash, err := log.GetChainHash(through)
 		if err != nil {
+			return err
+		}
+		// Without new tombstones an earlier point is valid too, but after a restart its lookup could need the object store.
+		point := erasurePoint{through, chainHash}
+		if err := s.writeErasurePoint(point); err != nil && !erasures.IsEmpty() {
 			return err
 		}
 		s.setErasurePoint(point)
 	}
-	return nil
+	return checkErr
 }
 
-// stubChunks applies erasures to every chunk, and then stores point.
-func (s *shardStore) stubChunks(ctx context.Context, erasures *snapshot.Erasures, point erasurePoint) error {
+// stubChunks applies erasures to every chunk.
+func (s *shardStore) stubChunks(ctx context.Context, name entry.ShardName, log Log, erasures *snapshot.Erasures) error {
+	if err := s.removeUnreadableMetadata(); err != nil {
+		return err
+	}
+	// A tombstone matches only earlier rows, so it would miss those of a history that log lacks.
+	err := s.removeManifests(func(manifest *storedManifest) bool {
+		return entry.GetCode(checkManifest(name, log, manifest.Manifest)) == entry.CodeInvalidArgument
+	})
+	if err != nil {
+		return err
+	}
 	// A chunk that was stored again after damage leaves layers that no snapshot lists.
 	if err := s.removeUnreferencedChunks(); err != nil {
 		return err
@@ -146,7 +169,7 @@ func (s *shardStore) stubChunks(ctx context.Context, erasures *snapshot.Erasures
 			return err
 		}
 	}
-	return s.writeErasurePoint(point)
+	return nil
 }
 
 func (s *shardStore) writeErasurePoint(point erasurePoint) error {

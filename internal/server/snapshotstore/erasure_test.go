@@ -2,10 +2,13 @@ package snapshotstore_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -68,5 +71,62 @@ func TestGetChunkStubsEveryAppliedTombstoneBeforeAndAfterCompaction(t *testing.T
 		if requireStubs(); index == 1 {
 			f.compact(f.store)
 		}
+	}
+}
+
+var errStoreDown = errors.New("the object store is down")
+
+// evictedLog fails each read up to evictedPosition.
+type evictedLog struct {
+	snapshotstore.Log
+	evictedPosition uint64
+}
+
+func (l evictedLog) GetChainHash(position uint64) (entry.Hash, error) {
+	if position != 0 && position <= l.evictedPosition {
+		return entry.Hash{}, errStoreDown
+	}
+	return l.Log.GetChainHash(position)
+}
+
+func (l evictedLog) GetRecord(position uint64) (entry.Record, error) {
+	if position <= l.evictedPosition {
+		return entry.Record{}, errStoreDown
+	}
+	return l.Log.GetRecord(position)
+}
+
+func TestErasureReachesSnapshotsWhileTheObjectStoreIsDown(t *testing.T) {
+	for _, name := range []string{"running", "restarted", "evicted tombstone"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.attesters[0].EraseKey("earlier-key")
+			f.upload(f.buildVersion("kept-key", 2), f.attesters[:]...)
+			erased := f.upload(f.buildSnapshot("erased-key"), f.attesters[:]...)
+			f.compact(f.store)
+			log := evictedLog{f.Store, f.Log.GetPosition()}
+			tombstone := f.attesters[0].EraseKey("erased-key")
+			f.attesters[0].AppendEvent("shipping", "later-key", "")
+			f.Publish()
+			switch name {
+			case "restarted":
+				f.store = f.openStore()
+			case "evicted tombstone":
+				log.evictedPosition = tombstone
+			}
+			isTombstoneLocal := tombstone > log.evictedPosition
+			if isTombstoneLocal {
+				data := testutil.Must(f.store.ReadErasedChunk(t.Context(), f.Log.Name, log, erased.chunk.Hash))
+				if bytes.Contains(data, []byte("erased-key")) {
+					t.Error("the served chunk has the erased row")
+				}
+			}
+			if err := f.store.Compact(t.Context(), f.Log.Name, log); errors.Is(err, errStoreDown) != isTombstoneLocal {
+				t.Errorf("Compact returned %v, expected an error only while it keeps an unchecked erasure point", err)
+			}
+			f.expectRetention(false, "erased-key")
+			f.expectRetention(isTombstoneLocal, "kept-key")
+			f.compact(f.store)
+		})
 	}
 }

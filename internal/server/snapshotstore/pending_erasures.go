@@ -28,7 +28,7 @@ func (s *shardStore) setErasurePoint(point erasurePoint) {
 }
 
 // readErasedChunk is readChunk with a stub for each row that a tombstone in log matches.
-func (s *shardStore) readErasedChunk(log *storage.ShardStore, hash entry.Hash) ([]byte, error) {
+func (s *shardStore) readErasedChunk(log Log, hash entry.Hash) ([]byte, error) {
 	// A compaction during the read replaces s.pending, and the file may predate that compaction.
 	pending := s.pending.Load()
 	data, err := s.readChunk(hash)
@@ -50,12 +50,17 @@ func (s *shardStore) readErasedChunk(log *storage.ShardStore, hash entry.Hash) (
 }
 
 // loadTombstones advances p.end to the position of log.
-func (p *pendingErasures) loadTombstones(log *storage.ShardStore) error {
+func (p *pendingErasures) loadTombstones(log Log) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	loaded := erasureSet{p.erasures, p.end.Position}
-	if !p.end.isIn(log) {
-		if loaded = (erasureSet{}); p.start.isIn(log) {
+	// A point is refuted only by a chain hash, or views could not start while the object store is down.
+	isRefuted := func(point erasurePoint) bool {
+		isInLog, err := point.isIn(log)
+		return !isInLog && err == nil
+	}
+	if isRefuted(p.end) {
+		if loaded = (erasureSet{}); !isRefuted(p.start) {
 			loaded.through = p.start.Position
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 const (
@@ -30,7 +29,7 @@ var limits = map[attestationLevel]struct{ perOwner, perShard int }{
 
 // visitEntries calls visit for at most scanBatchSize accepted entries of kind after
 // position after, and returns the position through which it has seen them all.
-func visitEntries(log *storage.ShardStore, kind entry.Kind, after, through uint64, visit func(position uint64, decoded *entry.Entry)) (uint64, error) {
+func visitEntries(log Log, kind entry.Kind, after, through uint64, visit func(position uint64, decoded *entry.Entry)) (uint64, error) {
 	positions, err := log.FindKind(kind, after+1, through, scanBatchSize)
 	if err != nil {
 		return after, err
@@ -53,7 +52,7 @@ func visitEntries(log *storage.ShardStore, kind entry.Kind, after, through uint6
 }
 
 // updateRetention is applyRetention for a caller that does not hold the lock.
-func (s *shardStore) updateRetention(log *storage.ShardStore) error {
+func (s *shardStore) updateRetention(log Log) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.applyRetention(log)
@@ -61,7 +60,7 @@ func (s *shardStore) updateRetention(log *storage.ShardStore) error {
 
 // applyRetention reads the new attestations and revocations, and removes the snapshots that are
 // superseded or over a limit. The limits apply to each attestationLevel separately.
-func (s *shardStore) applyRetention(log *storage.ShardStore) error {
+func (s *shardStore) applyRetention(log Log) error {
 	defer s.measureUsage()
 	if err := errors.Join(s.loadUnreadableMetadata(), s.updateAttestations(log)); err != nil {
 		return err

@@ -103,6 +103,20 @@ func TestRevokedAttestersSnapshotsCountAsUnattested(t *testing.T) {
 	f.expectRetention(true, "shared")
 }
 
+func TestRevokingAnAttestersIssuerFreesItsSnapshots(t *testing.T) {
+	f := newFixture(t)
+	issuer := f.Log.Admin.Delegate(entry.Grant{Subject: "issuer", Permissions: entry.PermissionGrant | entry.PermissionRead | entry.PermissionAttest, Depth: 1})
+	attester := issuer.Delegate(entry.Grant{Subject: "third", Permissions: entry.PermissionRead | entry.PermissionAttest})
+	for index := range uint32(24) {
+		f.upload(f.buildVersion(fmt.Sprint("revoked-", index), 100+index), attester)
+	}
+	f.compact(f.store)
+	f.expectManifestCount(24)
+	f.Log.Admin.Revoke(issuer)
+	f.compact(f.store)
+	f.expectManifestCount(16)
+}
+
 func TestSnapshotsNeverOutgrowTheFreeSpace(t *testing.T) {
 	f := newFixture(t)
 	const keyBytes = 1000

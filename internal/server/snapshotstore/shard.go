@@ -13,7 +13,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -169,7 +168,7 @@ func (s *shardStore) getOldestCheckpoint(fallback uint64) uint64 {
 }
 
 // checkManifest fails unless manifest describes a checkpoint in log.
-func checkManifest(name entry.ShardName, log *storage.ShardStore, manifest *snapshot.Manifest) error {
+func checkManifest(name entry.ShardName, log Log, manifest *snapshot.Manifest) error {
 	checkpoint, err := log.FindCheckpoint(manifest.Checkpoint)
 	if err == nil && (checkpoint == 0 || checkpoint != manifest.Checkpoint || manifest.ShardID != log.GetShardID()) {
 		return entry.Errorf(entry.CodeInvalidArgument, "manifest names position %d of shard ID %s, which is not a checkpoint of shard %s",

@@ -48,6 +48,16 @@ type Host struct {
 	GetGrant func(name entry.ShardName, position uint64) entry.GrantState
 }
 
+// Log is what a Store reads of a storage.ShardStore. Reads of evicted positions fail while the object store is down.
+type Log interface {
+	GetShardID() entry.Hash
+	GetPosition() uint64
+	GetChainHash(position uint64) (entry.Hash, error)
+	GetRecord(position uint64) (entry.Record, error)
+	FindKind(kind entry.Kind, from, to uint64, limit int) ([]uint64, error)
+	FindCheckpoint(maxPosition uint64) (uint64, error)
+}
+
 // New returns a store under directory, for the shards that reads serves.
 func New(directory string, reads *readservice.Service, host Host) *Store {
 	return &Store{
@@ -67,7 +77,7 @@ func (s *Store) ReadManifest(ctx context.Context, name entry.ShardName, hash ent
 }
 
 // ReadErasedChunk returns a stored chunk, with a stub for each row that a tombstone in log matches. The caller verifies it.
-func (s *Store) ReadErasedChunk(ctx context.Context, name entry.ShardName, log *storage.ShardStore, hash entry.Hash) ([]byte, error) {
+func (s *Store) ReadErasedChunk(ctx context.Context, name entry.ShardName, log Log, hash entry.Hash) ([]byte, error) {
 	return s.readFile(ctx, name, hash, func(shard *shardStore, hash entry.Hash) ([]byte, error) { return shard.readErasedChunk(log, hash) })
 }
 
@@ -89,23 +99,22 @@ func (s *Store) readFile(ctx context.Context, name entry.ShardName, hash entry.H
 
 // Compact deletes the shard's snapshots that are no longer retained, and stubs
 // the rows that the tombstones in log have erased from the others.
-func (s *Store) Compact(ctx context.Context, name entry.ShardName, log *storage.ShardStore) error {
+func (s *Store) Compact(ctx context.Context, name entry.ShardName, log Log) error {
 	shard, err := s.openShard(name)
 	if err != nil {
 		return err
 	}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	err = shard.applyRetention(log)
-	if err == nil {
-		err = shard.applyTombstones(ctx, name, log)
-	}
-	if errors.Is(err, storage.ErrNotStored) {
-		// The replica skipped ahead to a checkpoint, so it cannot tell what was erased in between.
+	// An unreadable attestation must not stop erasure.
+	retentionErr := shard.applyRetention(log)
+	err = shard.applyTombstones(ctx, name, log)
+	if errors.Is(retentionErr, storage.ErrNotStored) || errors.Is(err, storage.ErrNotStored) || errors.Is(err, errUnreadableTombstones) {
+		// The replica skipped ahead to a checkpoint, or its object store is down, so it cannot tell what was erased.
 		defer shard.measureUsage()
 		return errors.Join(shard.removeUnreadableMetadata(), shard.removeManifests(func(*storedManifest) bool { return true }))
 	}
-	return err
+	return errors.Join(retentionErr, err)
 }
 
 // RemoveShard deletes every snapshot of a shard.

@@ -21,7 +21,7 @@ const (
 )
 
 // Location names the File of one shard. The File exists for as long as the reference file has the path of
-// its directory, and the directory's owner file has ReferencePath. So a cache directory that is
+// its directory, and the directory's owner file has a path of that file. So a cache directory that is
 // emptied, moved or copied has no File.
 type Location struct {
 	// Root is a directory in shared memory. It has a subdirectory for each user.
@@ -48,25 +48,55 @@ func checkUserDirectory(root string) error {
 	return nil
 }
 
+// readReference returns the directory that the reference file names, and its Root.
+func (l Location) readReference() (directory, root string, _ error) {
+	reference, err := os.ReadFile(l.ReferencePath)
+	return string(reference), filepath.Dir(filepath.Dir(string(reference))), err
+}
+
 // FindDirectory returns the directory of the File, which may be in an earlier Root. Without one, the error is fs.ErrNotExist.
 func (l Location) FindDirectory() (string, error) {
-	reference, err := os.ReadFile(l.ReferencePath)
+	directory, root, err := l.readReference()
 	if err != nil {
 		return "", err
-	}
-	directory := string(reference)
-	root := filepath.Dir(filepath.Dir(directory))
-	if filepath.Dir(directory) != getUserDirectory(root) {
+	} else if filepath.Dir(directory) != getUserDirectory(root) {
 		return "", fs.ErrNotExist
 	}
 	if err := checkUserDirectory(root); err != nil {
 		return "", err
 	}
 	owner, err := os.ReadFile(filepath.Join(directory, ownerName))
-	if err == nil && string(owner) != l.ReferencePath {
+	if err == nil && !isSamePath(string(owner), l.ReferencePath) {
 		err = fs.ErrNotExist
 	}
 	return directory, err
+}
+
+// isSamePath compares the parent directories, since a copy of a cache directory may consist of hard links.
+func isSamePath(first, second string) bool {
+	firstParent, firstErr := os.Stat(filepath.Dir(first))
+	secondParent, secondErr := os.Stat(filepath.Dir(second))
+	return firstErr == nil && secondErr == nil && os.SameFile(firstParent, secondParent) && filepath.Base(first) == filepath.Base(second)
+}
+
+// FindForeignDirectory returns the directory that the reference file names, if it may
+// exist and Remove cannot delete it, because another user controls its parent.
+func (l Location) FindForeignDirectory() (_ string, isFound bool) {
+	directory, root, err := l.readReference()
+	if err != nil || !filepath.IsAbs(directory) || filepath.Dir(directory) == getUserDirectory(root) && checkUserDirectory(root) == nil {
+		return "", false
+	}
+	_, err = os.Lstat(directory)
+	return directory, !errors.Is(err, fs.ErrNotExist)
+}
+
+// writeOwner atomically makes ReferencePath the owner of directory.
+func (l Location) writeOwner(directory string) error {
+	path := filepath.Join(directory, ownerName)
+	if err := os.WriteFile(path+".new", []byte(l.ReferencePath), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // Create replaces the File by one that has no record and zero metadata.
@@ -87,8 +117,7 @@ func (l Location) Create() (_ *File, err error) {
 		}
 	}()
 	// The reference precedes the owner file, so RemoveOrphans never takes the directory for an orphan.
-	if err := errors.Join(os.WriteFile(l.ReferencePath, []byte(directory), 0o600), os.Mkdir(directory, 0o700),
-		os.WriteFile(filepath.Join(directory, ownerName), []byte(l.ReferencePath), 0o600)); err != nil {
+	if err := errors.Join(os.WriteFile(l.ReferencePath, []byte(directory), 0o600), os.Mkdir(directory, 0o700), l.writeOwner(directory)); err != nil {
 		return nil, err
 	}
 	f, err := openFiles(directory, l.Secret, os.O_CREATE|os.O_EXCL)
@@ -123,16 +152,22 @@ func (l Location) Open() (*File, error) {
 		f.Close()
 		return nil, err
 	}
+	// The cache directory may have another path now. After a failure, the earlier path still owns the directory.
+	_ = l.writeOwner(directory)
 	f.isAllocated = make([]bool, size/blockSize)
 	return f, nil
 }
 
 // Remove deletes the File, if there is one.
-func (l Location) Remove() error {
-	if directory, err := l.FindDirectory(); err == nil {
-		if err := removeDirectory(directory); err != nil {
-			return err
-		}
+func (l Location) Remove() (err error) {
+	if directory, findErr := l.FindDirectory(); findErr == nil {
+		err = removeDirectory(directory)
+	} else if directory, root, readErr := l.readReference(); readErr == nil && filepath.Dir(directory) == getUserDirectory(root) && checkUserDirectory(root) == nil {
+		// The cache directory was moved here, or it is a copy and the original still owns the File.
+		err = removeIfOrphan(directory)
+	}
+	if err != nil {
+		return err
 	}
 	return os.RemoveAll(l.ReferencePath)
 }
@@ -149,15 +184,22 @@ func RemoveOrphans(root string) (err error) {
 	}
 	children, err := os.ReadDir(getUserDirectory(root))
 	for _, child := range children {
-		if directory := filepath.Join(getUserDirectory(root), child.Name()); isOrphan(directory) {
-			if lock, lockErr := fileutil.Lock(filepath.Join(directory, lockName)); lockErr == nil {
-				// After ENOTEMPTY, a concurrent call has created the lock file again, and that call deletes the directory.
-				if removeErr := removeDirectory(directory); !errors.Is(removeErr, syscall.ENOTEMPTY) {
-					err = errors.Join(err, removeErr)
-				}
-				err = errors.Join(err, lock.Close())
-			}
+		err = errors.Join(err, removeIfOrphan(filepath.Join(getUserDirectory(root), child.Name())))
+	}
+	return err
+}
+
+// removeIfOrphan deletes a File that is not open and has lost its reference file.
+func removeIfOrphan(directory string) (err error) {
+	if !isOrphan(directory) {
+		return nil
+	}
+	if lock, lockErr := fileutil.Lock(filepath.Join(directory, lockName)); lockErr == nil {
+		// After ENOTEMPTY, a concurrent call has created the lock file again, and that call deletes the directory.
+		if removeErr := removeDirectory(directory); !errors.Is(removeErr, syscall.ENOTEMPTY) {
+			err = removeErr
 		}
+		err = errors.Join(err, lock.Close())
 	}
 	return err
 }
