@@ -54,6 +54,16 @@ func (p *Pin) coversShard(shard entry.ShardName) bool {
 	return p.Shard == shard || string(p.Shard) == shard.GetCountry()+"/*"
 }
 
+// listRequestPins returns the pins for query in shard. A port without a shard has its own pins in the country's shard too.
+func (c *Client) listRequestPins(state *registry.State, shard entry.ShardName, query stateQuery) []*api.Pin {
+	if query.forPort != "" {
+		if pins := c.listPins(state, query.forPort, query.publicKey); len(pins) > 0 {
+			return pins
+		}
+	}
+	return c.listPins(state, shard, query.publicKey)
+}
+
 // listPins returns the pins of key for shard.
 func (c *Client) listPins(state *registry.State, shard entry.ShardName, key entry.PublicKey) (pins []*api.Pin) {
 	for _, pin := range c.cluster.pins {

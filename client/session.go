@@ -282,7 +282,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 	request := &api.GetWriterStateRequest{
 		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
-		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, Pins: c.listPins(route.state, shard, query.publicKey),
+		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, Pins: c.listRequestPins(route.state, shard, query),
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {

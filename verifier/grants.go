@@ -121,6 +121,15 @@ func replayAuthority(shardID entry.Hash, authorityRecords []entry.Record, record
 	return tracer.Verifier, nil
 }
 
+// GetCreatorGrant returns the position of the grant of the shard's creator: 1, or in a port that has inherited its
+// grants, that of the country's grant 1.
+func (v *Verifier) GetCreatorGrant() uint64 {
+	if v.inheritance.OpenedAt == 0 {
+		return entry.GenesisPosition
+	}
+	return v.authority.GetGrant(entry.RootGrant).Rotations[0]
+}
+
 // listPath returns the grant at position and its ancestors, ending with the root keys.
 func (v *Verifier) listPath(position uint64) []entry.GrantState {
 	var path []entry.GrantState
@@ -139,6 +148,9 @@ func authorizeUnsequenced(state *authority.State, prepared *Prepared, record ent
 	grant, err := state.Authenticate(&prepared.Entry, record.Timestamp)
 	if err != nil {
 		return nil, err
+	}
+	if prepared.Entry.Kind == entry.KindRevokeKey {
+		return grant, state.CheckRevocation(&prepared.Entry, prepared.Digest, record.Timestamp)
 	}
 	return grant, state.CheckAction(grant, &prepared.Entry, record.Position, record.Timestamp)
 }

@@ -19,8 +19,8 @@ type ProofFile struct {
 	Tombstones []EntryProof `json:"tombstones"`
 }
 
-// EntryProof ties one entry and its authority to the file's head. For a kind that needs no
-// grant, only Record is set.
+// EntryProof ties one entry and its authority to the file's head. Unless HasProvedAuthority,
+// only Record is set.
 type EntryProof struct {
 	Record ProvedRecord `json:"record"`
 	// AuthorityRecords are at the result of ListAuthorityPositions for GetProofGrant.
@@ -47,7 +47,7 @@ type ProvedEntry struct {
 	ChainHash entry.Hash
 	Entry     *entry.Entry
 	// Authority is the entry's grant and its ancestors as they were at the entry, ending with the
-	// root keys. It is empty for a kind that needs no grant.
+	// root keys. It is empty unless HasProvedAuthority.
 	Authority []entry.GrantState
 	// CheckpointPosition is that of the checkpoint which shows that the grant was live.
 	CheckpointPosition uint64
@@ -59,6 +59,21 @@ type ProofResult struct {
 	Tombstones []ProvedEntry
 	// Witnesses are the names of the witnesses that cosigned the head.
 	Witnesses []string
+}
+
+// HasProvedAuthority reports whether the proof of an entry of kind derives its signer from the root keys, in a
+// file whose registry is at level. Files of lower levels have only the record of a revoke_key entry.
+func HasProvedAuthority(kind entry.Kind, level entry.FeatureLevel) bool {
+	return kind.NeedsGrant() || kind == entry.KindRevokeKey && level >= entry.FeatureLevelPrunedCreator
+}
+
+// FindProofGrant is GetProofGrant for e, the entry of record, in the state before the next checkpoint. For a
+// revoke_key entry, which names no grant, it returns one that the signer held.
+func (v *Verifier) FindProofGrant(e *entry.Entry, record entry.Record) uint64 {
+	if e.Kind == entry.KindRevokeKey {
+		return v.authority.FindHeldGrant(e.RevokeKey.Signer, record.Position, record.Timestamp)
+	}
+	return GetProofGrant(e)
 }
 
 // GetProofGrant returns the grant whose delegation path a proof of e contains: the target of a
@@ -113,7 +128,7 @@ func (f *ProofFile) Verify(trust Trust) (*ProofResult, error) {
 		return nil, err
 	}
 	shard, _ := state.GetShard(f.Shard)
-	if result.ProvedEntry, err = f.Entry.verify(shard.ID, f.Head); err != nil {
+	if result.ProvedEntry, err = f.Entry.verify(shard.ID, f.Head, state.GetFeatureLevel()); err != nil {
 		return nil, err
 	}
 	cited := ListCitedTombstones(result.Entry, result.Position)
@@ -121,7 +136,7 @@ func (f *ProofFile) Verify(trust Trust) (*ProofResult, error) {
 		return nil, entry.Errorf(entry.CodeInvalidStub, "proof does not have exactly the tombstones %v that the entry's stubs cite", cited)
 	}
 	for i := range f.Tombstones {
-		tombstone, err := f.Tombstones[i].verify(shard.ID, f.Head)
+		tombstone, err := f.Tombstones[i].verify(shard.ID, f.Head, state.GetFeatureLevel())
 		if err != nil {
 			return nil, err
 		}
@@ -146,14 +161,14 @@ func CheckStubs(e *entry.Entry, position uint64, tombstone *entry.Tombstone, tom
 	return nil
 }
 
-func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, error) {
+func (p *EntryProof) verify(shardID entry.Hash, head proof.Head, level entry.FeatureLevel) (ProvedEntry, error) {
 	prepared, chainHash, err := VerifyRecord(shardID, p.Record, head)
 	if err != nil {
 		return ProvedEntry{}, err
 	}
 	shard, _, _ := proof.ParseOrigin(head.Origin) // The caller has verified head.
 	proved := ProvedEntry{Shard: shard, Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
-	if kind := prepared.Entry.Kind; !kind.NeedsGrant() {
+	if kind := prepared.Entry.Kind; !HasProvedAuthority(kind, level) {
 		if len(p.AuthorityRecords) > 0 || p.Checkpoint != nil || len(p.Grants) > 0 {
 			return ProvedEntry{}, newProofError("proof of a %s entry has authority records, a checkpoint or grants", kind)
 		}
@@ -161,6 +176,11 @@ func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, e
 			return ProvedEntry{}, newProofError("genesis at position %d is not that of shard %s", proved.Position, shardID)
 		}
 		return proved, nil
+	}
+	if prepared.Entry.Kind == entry.KindRevokeKey {
+		if prepared, err = p.bindRevocation(prepared); err != nil {
+			return ProvedEntry{}, err
+		}
 	}
 	tracer, err := p.verifyAuthorityRecords(shardID, head, prepared)
 	if err != nil {
@@ -171,6 +191,23 @@ func (p *EntryProof) verify(shardID entry.Hash, head proof.Head) (ProvedEntry, e
 	}
 	proved.Authority, proved.CheckpointPosition = tracer.listPath(prepared.Entry.Grant), p.Checkpoint.Position
 	return proved, nil
+}
+
+// bindRevocation returns a copy of a revoke_key entry that names the first of p.Grants as its grant.
+func (p *EntryProof) bindRevocation(prepared *Prepared) (*Prepared, error) {
+	if len(p.Grants) == 0 {
+		return nil, newProofError("proof of the revoke_key entry at position %d has no grant of its signer", p.Record.Position)
+	}
+	grant, err := entry.DecodeGrantState(p.Grants[0].State)
+	if err != nil {
+		return nil, err
+	}
+	if (grant.Position == entry.RootGrant) != (prepared.Entry.RevokeKey.Signer == entry.PublicKey{}) {
+		return nil, newProofError("grant %d is not that of the signer of the revoke_key entry at position %d", grant.Position, p.Record.Position)
+	}
+	bound := *prepared
+	bound.Entry.Grant = grant.Position
+	return &bound, nil
 }
 
 func (p *EntryProof) verifyAuthorityRecords(shardID entry.Hash, head proof.Head, prepared *Prepared) (*Verifier, error) {

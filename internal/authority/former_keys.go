@@ -84,6 +84,20 @@ func (s *State) hasFormerKey(grant *Grant, key entry.PublicKey) bool {
 	return slices.Contains(s.listFormerKeys(grant), key)
 }
 
+// FindHeldGrant returns an unpruned grant that key held and that was live before the entry at position with
+// timestamp, if possible one that can delegate. It returns entry.RootGrant if there is none.
+func (s *State) FindHeldGrant(key entry.PublicKey, position uint64, timestamp int64) uint64 {
+	grants := slices.DeleteFunc(sortByPosition(slices.Concat(s.byKey[key], s.byFormerKey[key])), func(grant *Grant) bool {
+		earlierCount, _ := slices.BinarySearch(grant.Rotations, position)
+		keys, index := append(slices.Clone(s.listFormerKeys(grant)), grant.PublicKey), earlierCount-s.CountUntrackedRotations(grant)
+		return grant.Position >= position || grant.RevokedAt != 0 && grant.RevokedAt < position || grant.IsExpired(timestamp) || index < 0 || keys[index] != key
+	})
+	if len(grants) == 0 {
+		return entry.RootGrant
+	}
+	return grants[max(slices.IndexFunc(grants, (*Grant).CanDelegate), 0)].Position
+}
+
 // CheckKeyReuse refuses a rotation that would return a grant to a key that it has lost, which would validate that
 // key's delayed entries after later ones. It likewise refuses the delayed activation of a pending copy.
 // The rotation has passed CheckAction. This is no part of a verdict.

@@ -1,6 +1,7 @@
 package writerstate
 
 import (
+	"bytes"
 	"maps"
 	"math"
 	"slices"
@@ -12,19 +13,23 @@ import (
 // anySubject is the subject of a pin from the country's shard that matches every subject. No grant has it.
 const anySubject = ""
 
+// creatorRefusalIssuer is the issuer of a pin with anySubject, by which the country's shard reports that the key takes
+// no new subject from its creator. It is no valid key.
+var creatorRefusalIssuer = bytes.Repeat([]byte{0xff}, len(entry.PublicKey{}))
+
 // isAssignedByOperator reports whether the root keys or the shard's creator, which every pin includes, gave current to the key.
 func (c *consent) isAssignedByOperator(current *candidate) bool {
 	return current.assigned.signerGrant == entry.RootGrant || current.assigned.signerGrant == c.creatorGrant
 }
 
 // applyCountryPins revises isAccepted, which follows from a port's own log, by the key's pins in the country's shard.
-// If fetchPins fails, the result has only the candidates that it would have with any pins.
+// If fetchPins fails, the result has only the creator's candidates and those that it would have with any pins.
 func (c *consent) applyCountryPins(isAccepted map[*candidate]bool, fetchPins func() ([]*api.Pin, error)) (_ map[*candidate]bool, isIncomplete bool) {
 	undecided := slices.DeleteFunc(slices.Clone(c.candidates), func(current *candidate) bool {
 		return !current.isLive || !current.allowsEntries() || isAccepted[current]
 	})
-	provisional := c.listProvisional(isAccepted)
-	if len(undecided) == 0 && len(provisional) == 0 {
+	provisional := c.listProvisional(isAccepted, false)
+	if len(undecided) == 0 && len(c.listProvisional(isAccepted, true)) == 0 {
 		return isAccepted, false
 	}
 	countryPins, err := fetchPins()
@@ -33,7 +38,7 @@ func (c *consent) applyCountryPins(isAccepted map[*candidate]bool, fetchPins fun
 		for _, current := range provisional {
 			isAccepted[current] = false
 		}
-		return isAccepted, true
+		return isAccepted, len(undecided) > 0 || len(provisional) > 0
 	}
 	c.pins = slices.Concat(c.pins, countryPins)
 	isAccepted = c.findAccepted()
@@ -43,8 +48,9 @@ func (c *consent) applyCountryPins(isAccepted map[*candidate]bool, fetchPins fun
 }
 
 // listProvisional returns the live, unused candidates of isAccepted that the country's shard can overrule: all but those
-// from the operator, from the key itself, or from an issuer of a live grant that the key has used in the port.
-func (c *consent) listProvisional(isAccepted map[*candidate]bool) []*candidate {
+// from the root keys, from the key itself, from an issuer of a live grant that the key has used in the port, and
+// without includesCreator, from the creator.
+func (c *consent) listProvisional(isAccepted map[*candidate]bool, includesCreator bool) []*candidate {
 	if c.isPinned || c.allowsNewIssuer {
 		return nil
 	}
@@ -53,7 +59,8 @@ func (c *consent) listProvisional(isAccepted map[*candidate]bool) []*candidate {
 		if !isAccepted[current] || !current.isLive || !current.allowsEntries() || current.firstUse != 0 {
 			return true
 		}
-		return c.isAssignedByOperator(current) || current.isSelfIssued() || slices.ContainsFunc(used, func(other *candidate) bool {
+		isExempt := c.isAssignedByOperator(current) && (!includesCreator || current.assigned.signerGrant == entry.RootGrant)
+		return isExempt || current.isSelfIssued() || slices.ContainsFunc(used, func(other *candidate) bool {
 			return other.isLive && (other.issuers.containsSigner(current.issued) || other.issuers.containsSigner(current.assigned))
 		})
 	})
@@ -77,7 +84,8 @@ func (c *consent) applyCountryDecision(isAccepted map[*candidate]bool, countryPi
 	}
 	country := consent{candidates: c.candidates, pins: countryPins, isPinned: true, creatorGrant: c.creatorGrant}
 	matchesSubjectPin := country.findPinned()
-	for _, current := range c.listProvisional(isAccepted) {
+	refusesCreator := slices.ContainsFunc(countryPins, func(pin *api.Pin) bool { return bytes.Equal(pin.GetIssuer(), creatorRefusalIssuer) })
+	for _, current := range c.listProvisional(isAccepted, refusesCreator) {
 		isAccepted[current] = matchesSubjectPin[current] || matchesWildcardPin(current)
 	}
 }
@@ -101,6 +109,9 @@ func (c *consent) listWildcardPins() []*api.Pin {
 		if extended.findAccepted()[hypothetical] {
 			pins = append(pins, &api.Pin{Issuer: key[:], Subject: anySubject})
 		}
+	}
+	if len(used) > 0 && !isIssuerOfAll(assignment{signerGrant: c.creatorGrant}, used) {
+		pins = append(pins, &api.Pin{Issuer: creatorRefusalIssuer, Subject: anySubject})
 	}
 	return pins
 }

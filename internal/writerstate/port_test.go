@@ -1,6 +1,7 @@
 package writerstate_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -216,4 +217,26 @@ func TestPortAndCountryShardAgreeOnANewGrant(t *testing.T) {
 	if len(outcomeCounts) != 2 {
 		t.Errorf("outcomeCounts is %v, expected both outcomes", outcomeCounts)
 	}
+}
+
+func TestPortRefusesAGrantFromTheCreatorThatTheKeyRefusesInTheCountrysShard(t *testing.T) {
+	country := logtest.NewCountry(t, "nl").CreateShard("nl")
+	operator := country.Root.Delegate(entry.Grant{Subject: "second operator", Permissions: entry.PermissionAppend | entry.PermissionGrant, Depth: 1})
+	scanner := operator.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
+	scanner.AppendEvent("scan", "box", "")
+	operator.Revoke(scanner)
+	country.AppendCheckpoint()
+	port, key := country.OpenPort("nl/ams"), scanner.GetPublicKey()
+	issueAppendGrant(port.Admin, key, "another subject")
+	history := newPortHistory(port, country, key)
+	if accepted := listAccepted(port, history, key); len(accepted) > 0 {
+		t.Fatalf("the key accepts the unsolicited grants %v", accepted)
+	}
+
+	history.FetchCountryPins = func() ([]*api.Pin, error) { return nil, entry.Errorf(entry.CodeUnavailable, "no replica answers") }
+	var err error
+	if len(listAccepted(port, history, key)) > 0 {
+		err = errors.New("the key accepts the creator's grant during the outage")
+	}
+	testutil.ExpectFailure(t, "the key accepts the creator's grant during the outage", err)
 }

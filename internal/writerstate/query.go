@@ -63,7 +63,7 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 	slices.SortFunc(q.held, func(a, b verifier.Grant) int { return cmp.Compare(a.GetAssignedAt(), b.GetAssignedAt()) })
 	q.ancestors[entry.RootGrant], _ = state.GetGrant(entry.RootGrant)
 	if q.openedAt = state.GetInheritance().OpenedAt; q.openedAt != 0 {
-		q.inheritedCreator = q.ancestors[entry.RootGrant].Rotations[0]
+		q.inheritedCreator = state.GetCreatorGrant()
 	}
 	for i := range q.held {
 		for _, issuer := range q.held[i].Issuers {

@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -101,4 +102,17 @@ func TestInheritedGrantWaitsForTheCountryShardUnlessAccepted(t *testing.T) {
 	}()
 	f.MustStart(countryNode)
 	testutil.RequireNoError(t, <-results)
+}
+
+func TestPinForAPortWithoutAShardHoldsInTheCountrysShard(t *testing.T) {
+	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1})
+	f.issueGrant("admin", "nl", "broker", "append,grant")
+	f.issueGrant("admin", "nl", "stranger", "append,grant")
+	config := testutil.Must(client.LoadConfig(f.ConfigPath))
+	config.Pins = []client.Pin{{PublicKey: f.getSigner("scanner").GetPublicKey(), Shard: "nl/rtm", Issuer: f.getSigner("broker").GetPublicKey(), Subject: "scanner"}}
+	testutil.RequireNoError(t, client.SaveConfig(f.ConfigPath, config))
+	f.issueGrant("stranger", "nl", "scanner", "append")
+	f.requireRefusal("has not accepted", "scanner", "append", "nl/rtm")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	f.runAs("scanner", "append", "nl/rtm").RequireExitCode(t, 0)
 }

@@ -8,7 +8,7 @@ import { type Tree, verifyConsistency, verifyInclusion } from "./merkle.js";
 import { comparePositions, type DecodedRecord, type HashedRecord, hashRecord } from "./record.js";
 import type { Shard } from "./registry.js";
 import { bytesSchema, fileSchema, hashSchema, parseJson, positionSchema, recordSchema } from "./schemas.js";
-import { copyGrantPath, createInitialState, decodeGrantState, encodeGrantState, type Grant } from "./state.js";
+import { copyGrantPath, createInitialState, decodeGrantState, encodeGrantState, type Grant, isLive } from "./state.js";
 import { type Trust, verifyFileHead, verifyFileRegistry } from "./trust.js";
 import { type JudgedRecord, Verifier } from "./verifier.js";
 
@@ -50,7 +50,7 @@ export type ProvedRecord = z.infer<typeof provedRecordSchema>;
 export interface ProvedEntry {
   shard: string;
   record: JudgedRecord;
-  /** The signer's grant followed by its ancestors; empty for a kind that needs no grant. */
+  /** The signer's grant followed by its ancestors; empty for an unsigned kind, a genesis, and a `revoke_key` below feature level 3. */
   authority: Grant[];
 }
 
@@ -96,11 +96,26 @@ function checkGrant(expected: Grant, proved: z.infer<typeof provedGrantSchema>, 
   ensureProved(earlier.equals(encodeGrantState(expected)), `${name} differs from the checkpoint's`, position);
 }
 
-function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryProofSchema>): ProvedEntry {
+/** Returns the first grant of the proof of a `revoke_key` entry, which names no grant. Its signer must hold it. */
+function getRevokingGrant(verifier: Verifier, record: DecodedRecord, signer: Buffer, leaf?: Buffer): bigint {
+  ensureProved(leaf, "the revocation has no grant of its signer", record.position);
+  const grant = verifier.state.grants.get(decodeGrantState(leaf).position);
+  const key = grant?.position === 0n ? Buffer.alloc(signer.length) : grant?.keys[0];
+  const isHeld = grant && key?.equals(signer) && isLive(grant, record.timestamp);
+  ensureProved(isHeld, "the revocation's signer does not hold the first grant", record.position);
+  return grant.position;
+}
+
+function verifyEntryProof(
+  shard: Shard,
+  head: Head,
+  proof: z.infer<typeof entryProofSchema>,
+  featureLevel: number,
+): ProvedEntry {
   const record = verifyRecord(shard, head, proof.record);
   const { entry, position } = record;
   const verifier = new Verifier(createInitialState(shard.id), true);
-  const needsAuthority = needsGrant(entry.fields.kind);
+  const needsAuthority = needsGrant(entry.fields.kind) || (entry.fields.kind === "revoke_key" && featureLevel >= 3);
   ensureProved(needsAuthority === "grants" in proof, `wrong members for the kind ${entry.fields.kind}`, position);
   if (!("grants" in proof)) {
     ensureProved(
@@ -122,8 +137,12 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
     acceptRecord(verifier, verifyRecord(shard, head, proved));
     previousPosition = proved.position;
   }
+  const revokingGrant =
+    entry.fields.kind === "revoke_key"
+      ? getRevokingGrant(verifier, record, entry.fields.signer, proof.grants[0]?.state)
+      : undefined;
   // The copies keep the state before the entry, which may itself revoke or rotate a grant of the path.
-  const path = copyGrantPath(verifier.state, getPathStart(entry));
+  const path = copyGrantPath(verifier.state, revokingGrant ?? getPathStart(entry));
   const judged = acceptRecord(verifier, record);
   const pathPositions = new Set([1n, ...path.flatMap((grant) => [grant.position, ...grant.rotations])]);
   for (const proved of proof.authority_records) {
@@ -139,14 +158,15 @@ function verifyEntryProof(shard: Shard, head: Head, proof: z.infer<typeof entryP
     ensureProved(proved, `grant ${expected.position} is missing`, position);
     checkGrant(expected, proved, { size: fields.grantCount, root: fields.grantsRoot }, position);
   }
-  return { shard: shard.name, record: judged, authority: path.filter((grant) => grant.position <= entry.grant) };
+  const authority = path.filter((grant) => grant.position <= (revokingGrant ?? entry.grant));
+  return { shard: shard.name, record: judged, authority };
 }
 
 /** Verifies the text of a file from `chainlog prove`, with no network. */
 export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = {}): VerifiedProof {
   const file = parseJson(text, proofSchema, "invalid_proof");
-  const { shard, head } = verifyFileHead(trust, file, policy);
-  const proved = verifyEntryProof(shard, head, file.entry);
+  const { registry, shard, head } = verifyFileHead(trust, file, policy);
+  const proved = verifyEntryProof(shard, head, file.entry, registry.featureLevel);
   const { position } = proved.record;
 
   const claims = getErasureClaims(proved.record).filter(({ erasedBy }) => erasedBy !== position);
@@ -157,7 +177,7 @@ export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = 
     `tombstones are at [${given.join()}], expected [${cited.join()}]`,
     position,
   );
-  const tombstones = file.tombstones.map((proof) => verifyEntryProof(shard, head, proof));
+  const tombstones = file.tombstones.map((proof) => verifyEntryProof(shard, head, proof, registry.featureLevel));
   for (const { record } of tombstones) {
     checkErasureClaims(
       claims.filter(({ erasedBy }) => erasedBy === record.position),

@@ -1,5 +1,7 @@
+import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { verifyProof } from "../src/index.js";
 import { verifyRegistry } from "../src/trust.js";
 import { checkLog, decodeHex, decodeRecord, type LogVector } from "./log_vectors.js";
 
@@ -18,4 +20,17 @@ for (const topic of ["revocation", "backfill", "former_key"]) {
       checkLog(log, registry);
     });
   }
+}
+
+const proofVectors = JSON.parse(
+  readFileSync(new URL("../../../../testdata/revocation_proof_vectors.json", import.meta.url), "utf8"),
+) as { description: string; registry_id: string; subjects: string[] | null; file: unknown }[];
+
+for (const { description, registry_id: registryId, subjects, file } of proofVectors) {
+  test(`the proof of a revocation by ${description} is ${subjects ? "valid" : "refused"}`, () => {
+    const trust = new Map([["nl", decodeHex(registryId)]]);
+    const listSubjects = () => verifyProof(JSON.stringify(file), trust).authority.map(({ subject }) => subject);
+    if (subjects) assert.deepEqual(listSubjects(), subjects);
+    else assert.throws(listSubjects, { code: "invalid_proof" });
+  });
 }

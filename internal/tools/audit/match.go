@@ -14,7 +14,7 @@ import (
 type Filter struct {
 	// Keys selects the entries with an event of one of these keys, and the tombstones that name one.
 	Keys [][]byte `json:"keys,omitempty"`
-	// Grant selects the entries under this grant, or under a grant delegated from it.
+	// Grant selects the entries under this grant, or under a grant delegated from it. Grant 1 is the creator's, also in a port that has inherited it.
 	Grant *uint64 `json:"grant,omitempty"`
 }
 
@@ -82,6 +82,9 @@ func newMatcher(filter Filter, shardID entry.Hash) *matcher {
 
 // isMatch judges e against the state before it.
 func (m *matcher) isMatch(e *entry.Entry, state *verifier.Verifier) bool {
+	if e.Kind == entry.KindRevokeKey && m.filter.Keys == nil && m.filter.Grant != nil {
+		return m.isSignedUnderGrant(e.RevokeKey, state)
+	}
 	if m.filter.isEmpty() || !e.Kind.NeedsGrant() {
 		return false
 	}
@@ -99,9 +102,23 @@ func (m *matcher) hasKey(e *entry.Entry) bool {
 	})
 }
 
+// isSignedUnderGrant reports whether the signer of revocation, which names no grant, holds a live one that the filter selects.
+func (m *matcher) isSignedUnderGrant(revocation *entry.RevokeKey, state *verifier.Verifier) bool {
+	if revocation.Signer == (entry.PublicKey{}) {
+		return m.isUnderGrant(entry.RootGrant, state)
+	}
+	return slices.ContainsFunc(state.ListGrantsOf(revocation.Signer), func(grant verifier.Grant) bool {
+		return grant.IsLive(state.GetTimestamp()) && m.isUnderGrant(grant.Position, state)
+	})
+}
+
 func (m *matcher) isUnderGrant(position uint64, state *verifier.Verifier) bool {
-	if position <= *m.filter.Grant {
-		return position == *m.filter.Grant
+	selected := *m.filter.Grant
+	if selected == entry.GenesisPosition {
+		selected = state.GetCreatorGrant()
+	}
+	if position <= selected {
+		return position == selected
 	}
 	result, isCached := m.isDescendant[position]
 	if !isCached {

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -80,4 +81,23 @@ func TestAuditFindsAnImportUnderAHeadWithoutAMajority(t *testing.T) {
 	source.Head.Signatures = source.Head.Signatures[:1]
 	port.AppendInherited(testutil.Must(verifier.BuildInheritance(source))...)
 	requireFailureAt(t, "head with one signature", runAudit(t, audittest.NewSource(port), audit.Options{}), 2)
+}
+
+func TestAuditOfAGrantHasItsRevocationsAndFindsAnInheritedCreator(t *testing.T) {
+	t.Parallel()
+	country := logtest.NewCountry(t, "nl").CreateShard("nl")
+	original, stranger := country.Admin.Delegate(brokerGrant), country.AddWriter("stranger", entry.PermissionAppend)
+	port := country.OpenPort("nl/rtm")
+	broker, openedAt := port.GetInheritedWriter(original), port.GetPosition()
+	port.AppendData(broker.SignRevocation(logtest.NewSigner("scanner").GetPublicKey()).Encode())
+	port.Admin.AppendEvent("scan", "box", "")
+	for grant, expected := range map[uint64][]uint64{broker.Grant: {openedAt + 1}, entry.GenesisPosition: {openedAt + 1, openedAt + 2}, port.GetInheritedWriter(stranger).Grant: nil} {
+		var actual []uint64
+		report, err := audit.Run(t.Context(), audittest.NewSource(port), audit.Options{
+			Filter: audit.Filter{Grant: &grant}, OnMatch: func(match audit.Match) error { actual = append(actual, match.Position); return nil },
+		})
+		if requirePassed(t, report, err); !slices.Equal(actual, expected) {
+			t.Errorf("the trail of grant %d is %v, expected %v", grant, actual, expected)
+		}
+	}
 }

@@ -27,7 +27,11 @@ func BuildProof(ctx context.Context, source OnlineSource, trust verifier.Trust, 
 	if position == 0 || position > head.Size {
 		return nil, entry.Errorf(entry.CodeNotFound, "%s has positions 1 to %d, not %d", name, head.Size, position)
 	}
-	builder := proofBuilder{source: source, shardID: shardID, head: head}
+	registryLog, err := source.GetRegistryLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	builder := proofBuilder{source: source, shardID: shardID, head: head, level: entry.FeatureLevel(verifier.NewFileHeader(verifier.FormatProof, name, registryLog).Version)}
 	file := &verifier.ProofFile{Tombstones: []verifier.EntryProof{}}
 	if err := builder.planFile(ctx, file, position); err != nil {
 		return nil, err
@@ -39,8 +43,8 @@ func BuildProof(ctx context.Context, source OnlineSource, trust verifier.Trust, 
 		record := &file.Entry.Record
 		record.Data, _ = entry.EraseEvents(shardID, record.Data, func(int, entry.KeyHash) uint64 { return position })
 	}
-	registryLog, err := source.GetRegistryLog(ctx)
-	if err != nil {
+	// The head may have advanced to a later replica set.
+	if registryLog, err = source.GetRegistryLog(ctx); err != nil {
 		return nil, err
 	}
 	file.FileHeader, file.Head = verifier.NewFileHeader(verifier.FormatProof, name, registryLog), builder.head
@@ -59,6 +63,8 @@ type proofBuilder struct {
 	source  OnlineSource
 	shardID entry.Hash
 	head    proof.Head
+	// level is the registry's feature level. Only the proof of a revoke_key entry depends on it.
+	level entry.FeatureLevel
 	// state is the verifier before the checkpoint that was used last. Entries are planned in
 	// ascending order, so no earlier one is needed again.
 	state *verifier.Verifier
@@ -94,7 +100,7 @@ func (b *proofBuilder) planEntry(ctx context.Context, planned *verifier.EntryPro
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", position, err)
 	}
-	if !decoded.Kind.NeedsGrant() {
+	if !verifier.HasProvedAuthority(decoded.Kind, b.level) {
 		return decoded, nil
 	}
 	checkpointPosition, err := b.source.EnsureCheckpoint(ctx, position, b.head)
@@ -105,7 +111,7 @@ func (b *proofBuilder) planEntry(ctx context.Context, planned *verifier.EntryPro
 	if err != nil {
 		return nil, err
 	}
-	grant := verifier.GetProofGrant(decoded)
+	grant := state.FindProofGrant(decoded, record)
 	authorityPositions := state.ListAuthorityPositions(grant, position)
 	if authorityPositions == nil {
 		return nil, entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: grant %d did not exist there", position, grant)

@@ -1,0 +1,82 @@
+package verifier_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/audit/audittest"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+const revocationProofVectorsPath = "../testdata/revocation_proof_vectors.json"
+
+type revocationProofVector struct {
+	Description string     `json:"description"`
+	RegistryID  entry.Hash `json:"registry_id"`
+	// Subjects are those of the proved authority. They are null for an invalid file.
+	Subjects []string            `json:"subjects"`
+	File     *verifier.ProofFile `json:"file"`
+}
+
+func TestRevocationProofDerivesItsSignerFromTheRootKeys(t *testing.T) {
+	t.Parallel()
+	var vectors []revocationProofVector
+	buildProof := func(log *logtest.Log, position uint64) *verifier.ProofFile {
+		return testutil.Must(audit.BuildProof(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), position, false))
+	}
+	addVector := func(description string, log *logtest.Log, file *verifier.ProofFile, expected []string) {
+		var actual []string
+		result, err := file.Verify(audittest.NewTrust(log))
+		if err == nil {
+			actual = []string{}
+			for _, grant := range result.Authority {
+				actual = append(actual, grant.Subject)
+			}
+		}
+		if !slices.Equal(actual, expected) || (err == nil) != (expected != nil) {
+			t.Errorf("%s: the authority is %q with the error %v, expected %q", description, actual, err, expected)
+		}
+		vectors = append(vectors, revocationProofVector{description, log.Country.Registry.ID, expected, file})
+	}
+	appendRevocation := func(signer *logtest.Writer) uint64 {
+		signer.Log.AppendData(signer.SignRevocation(logtest.NewSigner("scanner").GetPublicKey()).Encode())
+		return signer.Log.GetPosition()
+	}
+
+	log := logtest.NewCountryAtLevel(t, entry.FeatureLevelPrunedCreator, "nl").CreateShard("nl")
+	log.TrackKeys()
+	broker := log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionGrant, Depth: 1})
+	stranger := log.AddWriter("stranger", entry.PermissionAppend)
+	byBroker, byRoots, byStranger := appendRevocation(broker), appendRevocation(log.Root), stranger.AppendEvent("scan", "box", "")
+	broker.Rotate(broker, logtest.NewSigner("successor"))
+	log.Admin.Revoke(broker)
+	log.AppendCheckpoint()
+	addVector("a broker that was rotated and revoked afterwards", log, buildProof(log, byBroker), []string{"broker", "admin", "root"})
+	addVector("the root keys", log, buildProof(log, byRoots), []string{"root"})
+	for _, test := range []struct {
+		description string
+		authority   verifier.EntryProof
+	}{{"no authority", verifier.EntryProof{}}, {"another key's authority", buildProof(log, byStranger).Entry}, {"the authority of the root keys", buildProof(log, byRoots).Entry}} {
+		file := buildProof(log, byBroker)
+		test.authority.Record = file.Entry.Record
+		file.Entry = test.authority
+		addVector("a broker with "+test.description, log, file, nil)
+	}
+	log = logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
+	addVector("an operator at feature level 2", log, buildProof(log, appendRevocation(log.Admin)), []string{})
+
+	built := append(testutil.Must(json.MarshalIndent(vectors, "", " ")), '\n')
+	if *shouldWriteVectors {
+		testutil.RequireNoError(t, os.WriteFile(revocationProofVectorsPath, built, 0o644))
+	}
+	if !bytes.Equal(built, testutil.Must(os.ReadFile(revocationProofVectorsPath))) {
+		t.Fatalf("%s differs from what the code produces: the format changed", revocationProofVectorsPath)
+	}
+}
