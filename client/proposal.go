@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
@@ -69,6 +70,9 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 	rootSession := newSession(state.shardID, state.getRootGrant())
 	proposed, nextSequence := make([]ProposedEntry, len(entries)), rootSession.firstSequence
 	for i, content := range entries {
+		if err := epcis.CheckEvents(content.Events...); err != nil {
+			return nil, err
+		}
 		if content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events); content.ValidateFields() != nil {
 			return nil, content.ValidateFields()
 		}

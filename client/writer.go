@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
@@ -171,8 +172,9 @@ func (w *Writer) Close() {
 
 // newPendingEntry copies content's events, with canonical keys and new salts. Invalid content is refused at once.
 func newPendingEntry(content entry.Entry) *pendingEntry {
+	checkErr := epcis.CheckEvents(content.Events...)
 	content.Signatures, content.Events = nil, cloneWithCanonicalKeys(content.Events)
-	err := content.ValidateFields()
+	err := cmp.Or(content.ValidateFields(), checkErr)
 	if err == nil && (content.HasStubs() || !content.Kind.NeedsGrant()) {
 		err = entry.Errorf(entry.CodeNotSubmittable, "a stub, a genesis or an entry that replicas derive cannot be appended")
 	}

@@ -11,7 +11,7 @@ import (
 // Name and Version identify the view's snapshots.
 const (
 	Name    = "custody"
-	Version = 6
+	Version = 7
 )
 
 // NewDefinition returns the view's definition.

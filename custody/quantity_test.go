@@ -59,7 +59,10 @@ func TestLotStaysInAContainerUntilAllOfItIsUnpacked(t *testing.T) {
 		c := newTester(t)
 		c.Append("urn:pallet", "customs_hold", `{}`)
 		for index, current := range steps {
-			c.appendEPCISAt(index, formatQuantityPacking(current.action, "urn:pallet", current.amounts...))
+			// A document with a negative amount is refused, but logs have such events.
+			for event := range c.mapEPCIS(index, strings.ReplaceAll(formatQuantityPacking(current.action, "urn:pallet", current.amounts...), ":-5", ":555")) {
+				c.Append(event.Key, event.Type, strings.ReplaceAll(string(event.Payload), `"quantity":555`, `"quantity":-5`))
+			}
 			if actual, expected := c.getShipment(lot).IsOnCustomsHold, index != len(steps)-1; actual != expected {
 				t.Errorf("%s: IsOnCustomsHold = %t after step %d, expected %t", name, actual, index, expected)
 			}

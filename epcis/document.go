@@ -87,8 +87,14 @@ func ReadDocument(reader io.Reader) (*Document, error) {
 
 // validateEvent fails unless the event at index parses, and each of its log events fits in an entry.
 func (document *Document) validateEvent(index int) error {
-	if _, _, err := parseEvent(document.events[index]); err != nil {
+	fields, _, err := parseEvent(document.events[index])
+	if err := cmp.Or(err, checkPayload("", document.events[index])); err != nil {
 		return err
+	}
+	for _, subject := range fields.listSubjects() {
+		if err := CheckKey([]byte(subject.identifier)); err != nil {
+			return err
+		}
 	}
 	for event := range document.MapEvent(index) {
 		if err := event.checkLimits(); err != nil {

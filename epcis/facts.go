@@ -76,10 +76,10 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 		Disposition:        normalizeTerm(fields.disposition),
 	}
 	var holders []string
-	switch normalizeTerm(fields.step) {
-	case "accepting", "consigning", "receiving":
+	switch getHolderRole(fields.step) {
+	case "destination":
 		holders = listPossessingParties(fields.destinations, "destination")
-	case "shipping":
+	case "source":
 		holders = listPossessingParties(fields.sources, "source")
 		fallthrough
 	default:
@@ -91,6 +91,27 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 		facts.Identity = computeIdentity(object, fields.eventID, &facts, holders)
 	}
 	return facts, true
+}
+
+// getHolderRole returns whether the "source" or the "destination" of an event with step has the objects afterwards, or "" if step is no hand-over.
+func getHolderRole(step string) string {
+	switch normalizeTerm(step) {
+	case "accepting", "consigning", "receiving":
+		return "destination"
+	case "shipping":
+		return "source"
+	}
+	return ""
+}
+
+// ComputeLooseIdentity returns the Identity.Loose of an event, also if it neither hands over nor packs. It reports false if payload is no EPCIS event.
+func ComputeLooseIdentity(key, payload []byte) (_ Digest, isEvent bool) {
+	facts, isEvent := ParseFacts(key, payload)
+	if isEvent && facts.Identity.Loose == (Digest{}) {
+		object := gjson.ParseBytes(payload)
+		facts.Identity = computeIdentity(object, jsonscan.GetMemberString(object, "eventID"), &facts, nil)
+	}
+	return facts.Identity.Loose, isEvent
 }
 
 // factFields are the members of an event that its facts depend on. A member of the wrong JSON

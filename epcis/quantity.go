@@ -1,6 +1,8 @@
 package epcis
 
 import (
+	"regexp"
+
 	"github.com/tidwall/gjson"
 
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
@@ -52,8 +54,19 @@ func parseQuantity(element gjson.Result) (parsed Quantity) {
 	for name, value := range element.ForEach {
 		if name.Str == "quantity" && value.Type != gjson.Null {
 			// An invalid amount is 0, which unpacks nothing.
-			parsed = Quantity{HasAmount: true, Amount: min(max(value.Num, 0), maxAmount), Unit: jsonscan.GetMemberString(element, "uom")}
+			amount, _ := parseAmount(value)
+			parsed = Quantity{HasAmount: true, Amount: min(amount, maxAmount), Unit: jsonscan.GetMemberString(element, "uom")}
 		}
 	}
 	return parsed
+}
+
+var decimalPattern = regexp.MustCompile(`^\d+(?:\.\d+)?$`)
+
+// parseAmount takes a number from 0, or a string of decimal digits. It returns 0 for anything else.
+func parseAmount(value gjson.Result) (amount float64, isAmount bool) {
+	if value.Type == gjson.Number && value.Num >= 0 || value.Type == gjson.String && decimalPattern.MatchString(value.Str) {
+		return max(value.Float(), 0), true
+	}
+	return 0, false
 }

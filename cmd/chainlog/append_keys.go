@@ -18,7 +18,8 @@ type keyNormalizer struct {
 func (n *keyNormalizer) normalizeKeys(events []entry.Event) {
 	for index := range events {
 		spelling := events[index].Key
-		if key := epcis.NormalizeKey(spelling); !bytes.Equal(key, spelling) {
+		// A spelling that fails the check stays, so that the writer refuses it.
+		if key := epcis.NormalizeKey(spelling); !bytes.Equal(key, spelling) && epcis.CheckKey(spelling) == nil {
 			events[index].Key = key
 			n.mutex.Lock()
 			n.changedCount, n.lastSpelling = n.changedCount+1, string(spelling)

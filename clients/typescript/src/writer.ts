@@ -7,6 +7,7 @@ import { decodeEntry, type EventBody, isStub, SALT_SIZE } from "./entry.js";
 import { hasUnpairedSurrogate } from "./encoding.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { normalizeKey } from "./identifier.js";
+import { findEventProblem } from "./payload.js";
 import type { SigningKey } from "./keys.js";
 import { type Pin, selectPins } from "./pins.js";
 import { type Receipt, verifySavedResponse } from "./receipt.js";
@@ -244,6 +245,11 @@ export class Writer {
     if (index >= 0) {
       const detail = `the type, key or payload of event ${index} has an unpaired UTF-16 surrogate`;
       return { outcome: "refused", error: new ChainlogError("invalid_argument", detail) };
+    }
+    for (const [index, { type, key, payload }] of events.entries()) {
+      const problem = findEventProblem(type, key, payload);
+      if (problem === undefined) continue;
+      return { outcome: "refused", error: new ChainlogError("invalid_argument", `event ${index}: ${problem}`) };
     }
     if (this.queueLength >= MAX_QUEUE_LENGTH) {
       const error = new ChainlogError("overloaded", `${MAX_QUEUE_LENGTH} appends are queued; await earlier ones`);

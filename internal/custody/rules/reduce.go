@@ -63,8 +63,7 @@ func (s *State) updateHeader(event *Event, parsed *statement) (isFirstParentEven
 			s.phase = phasePresent
 		}
 	} else {
-		s.phase = parsePhase(event.Type)
-		s.updatePhaseTimes(event, parsed)
+		s.updatePhase(event, parsed)
 	}
 	isFirstParentEvent = parsed.isParent && !s.MayBeParent
 	s.MayBeParent = s.MayBeParent || parsed.isParent

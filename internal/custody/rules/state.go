@@ -20,7 +20,10 @@ type State struct {
 
 	// presentTime is the greatest event time of the events with phasePresent that are not erased. finalTime is that of the events since
 	// the last such type with which the shipment has left or ended, or 0. Both are in Unix microseconds.
-	presentTime, finalTime   uint64
+	presentTime, finalTime uint64
+	// declaredBits is a Bloom filter of the events that have an error declaration. A false match only keeps a row.
+	// Unlike a bounded list, it never gains a member by the erasure of another.
+	declaredBits             uint64
 	EventCount, LastPosition uint64
 	// lastTime is in Unix microseconds.
 	lastTime    int64
@@ -41,7 +44,7 @@ type shardFacts struct {
 // AppendHeader appends the encoding of all fields but facts, which fill the rest of a state.
 func (s *State) AppendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBytes(append(buffer, byte(s.phase)), s.Holds), s.MayBeParent)
-	for _, value := range [...]uint64{s.finalTime, s.EventCount, s.LastPosition} {
+	for _, value := range [...]uint64{s.finalTime, s.declaredBits, s.EventCount, s.LastPosition} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	// A varint of these times would also take 8 bytes, and be slower.
@@ -91,7 +94,7 @@ func LocateLastPayload(encoded []byte) (offset int, position uint64) {
 func (s *State) decodeLeadingFields(encoded []byte) (offset int, _ error) {
 	input := codec.NewReader(encoded)
 	s.phase, s.Holds, s.MayBeParent = phase(input.ReadUvarint()), input.ReadBytes(), input.ReadBool()
-	s.finalTime, s.EventCount, s.LastPosition = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+	s.finalTime, s.declaredBits, s.EventCount, s.LastPosition = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
 	s.presentTime, s.lastTime = uint64(input.ReadInt64()), input.ReadInt64()
 	s.lastType = input.ReadBytes()
 	return input.GetOffset(), input.GetError()

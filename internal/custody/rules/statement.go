@@ -22,6 +22,8 @@ type statement struct {
 	quantity epcis.Quantity
 	// isParent reports that the event names the key as a parent, or is erased and may have.
 	isParent bool
+	// isDeclaration reports an error declaration, also of an event without claims.
+	isDeclaration bool
 	// An event can both hand over and change a relation.
 	claims     [2]claim
 	claimCount int
@@ -61,7 +63,7 @@ func parseStatement(event *Event) (s statement) {
 	}
 	holder, timeText := parseHolder(event.Payload)
 	facts, isEPCIS := epcis.ParseFacts(event.Key, event.Payload)
-	if holder != "" {
+	if s.isDeclaration = facts.IsErrorDeclaration; holder != "" {
 		facts.Holder = holder
 	} else if !isEPCIS {
 		if !facts.Time.IsZero() {

@@ -52,6 +52,9 @@ func ReadJSONLines(source io.Reader) iter.Seq[Entry] {
 			input := Entry{Number: reader.GetLineNumber(), Err: err}
 			if err == nil {
 				input.ID, input.Events, input.IfLastPosition, badLineCount = event.ID, []entry.Event{event.Event}, event.IfLastPosition, 0
+				if err := epcis.CheckEvents(event.Event); err != nil {
+					input.Err = entry.Errorf(entry.CodeInvalidArgument, "line %d: %s", input.Number, entry.AsError(err).Message)
+				}
 			} else {
 				badLineCount++
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 // maxIdempotencyKeyBytes leaves room in an outbox ID for the key's length and a hash.
@@ -89,7 +90,12 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 	if err != nil {
 		return a.getUnsentResult(shard, newRequest(idempotencyKey, content), err)
 	}
-	return target.appendOnce(ctx, newRequest(idempotencyKey, content))
+	pending := newRequest(idempotencyKey, content)
+	// Enqueue would refuse it with its whole batch, unless an earlier release has queued or saved it.
+	if err := epcis.CheckEvents(content.Events...); err != nil && target.isUnqueued(pending) {
+		return newRefusal(err)
+	}
+	return target.appendOnce(ctx, pending)
 }
 
 // checkShard fails unless shard is registered, or is a port of a country that has a shard.

@@ -1,0 +1,136 @@
+// The checks of epcis.CheckEvents in Go. testdata/payload_vectors.json keeps the two equal.
+import { normalizeKey } from "./identifier.js";
+
+type Members = Partial<Record<string, unknown>>;
+
+const ACTIONS = ["ADD", "OBSERVE", "DELETE"];
+const FINAL_TYPES = "delivered decommissioning destroying departing shipping consigning departed gate_out".split(" ");
+const HOLDER_ROLES = new Map([
+  ["accepting", "destination"],
+  ["consigning", "destination"],
+  ["receiving", "destination"],
+  ["shipping", "source"],
+]);
+const TERM_PREFIX_PATTERN =
+  /^(?:urn:epcglobal:cbv:(?:bizstep|disp|sdt):|(?:https:\/\/ref\.gs1\.org\/cbv\/|cbv:)(?:BizStep|Disp|SDT)-)/;
+const MISPLACED_QUALIFIER_PATTERN =
+  /^[^?#]*\/(?:(?:21|235|10|ser|lot)\/[^/?#]+(?:\/(?:\d+|cpv|lot|ser)\/[^/?#]+)*\/(?:01|gtin|8006|itip)|(?:254|glnx)\/[^/?#]+\/(?:414|gln)|(?:8011|cpsn)\/[^/?#]+\/(?:8010|cpid))\/\d{4}|^[^#]*[?&](?:21|ser)=/;
+const TIME_PATTERN =
+  /^ *(\d{4})-?(\d\d)-?(\d\d)[T ]([01]\d|2[0-3]):?[0-5]\d(?::?(?:[0-5]\d|60)(?:[.,]\d+)?)? ?(?:Z|UTC|[+-](?:[01]\d|2[0-4])(?::?[0-5]\d)?) *$/i;
+
+/**
+ * Returns why the custody rules would misread the key, or a member that decides a holder, a container or the end of a
+ * shipment. It returns undefined for any other event.
+ */
+export function findEventProblem(
+  type: string,
+  key: string | Uint8Array,
+  payload: string | Uint8Array,
+): string | undefined {
+  let event: unknown;
+  try {
+    event = JSON.parse(Buffer.from(payload).toString());
+  } catch {
+    // The rules read only JSON.
+  }
+  return findKeyProblem(Buffer.from(key).toString()) ?? findPayloadProblem(type, getMembers(event));
+}
+
+function getMembers(value: unknown): Members {
+  return isObject(value) ? value : {};
+}
+
+function isObject(value: unknown): value is Members {
+  return typeof value === "object" && value !== null && !Array.isArray(value);
+}
+
+function isPresent(value: unknown): boolean {
+  return value !== undefined && value !== null;
+}
+
+function getString(value: unknown): string {
+  return typeof value === "string" ? value : "";
+}
+
+function describeMember(name: string, value: unknown, expected: string): string {
+  return `${name} is ${isPresent(value) ? JSON.stringify(value).slice(0, 80) : "missing"}; expected ${expected}`;
+}
+
+function findKeyProblem(key: string): string | undefined {
+  if (!/^https?:/i.test(key)) return undefined;
+  const canonical = normalizeKey(Buffer.from(key)).toString();
+  if (canonical === key || canonical.includes("/21/") || !MISPLACED_QUALIFIER_PATTERN.test(key)) return undefined;
+  return `the Digital Link ${JSON.stringify(key)} has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL`;
+}
+
+function findIdentifierProblem(name: string, value: unknown): string | undefined {
+  return getString(value) === "" ? describeMember(name, value, "an identifier") : findKeyProblem(getString(value));
+}
+
+function findListProblem(
+  event: Members,
+  name: string,
+  findProblem: (element: unknown) => string | undefined,
+): string | undefined {
+  const list = event[name] ?? [];
+  return Array.isArray(list) ? list.map(findProblem).find(isPresent) : describeMember(name, list, "an array");
+}
+
+function isEventTime(text: string): boolean {
+  const [, year, month, day] = TIME_PATTERN.exec(text) ?? [];
+  // Date takes any day up to 31 for a later month's.
+  return year !== undefined && new Date(`${year}-${month ?? ""}-${day ?? ""}`).getUTCDate() === Number(day);
+}
+
+function findClassProblem(element: unknown): string | undefined {
+  const { quantity, uom, epcClass } = getMembers(element);
+  const isAmount = typeof quantity === "number" ? quantity >= 0 : /^\d+(?:\.\d+)?$/.test(getString(quantity));
+  if (isPresent(quantity) && !isAmount)
+    return describeMember("a quantity in childQuantityList", quantity, "a number from 0");
+  if (isPresent(uom) && typeof uom !== "string") return describeMember("a uom in childQuantityList", uom, "a string");
+  return findIdentifierProblem("an epcClass in childQuantityList", epcClass);
+}
+
+function findPackingProblem(event: Members): string | undefined {
+  const { action, parentID } = event;
+  if (!ACTIONS.includes(getString(action))) return describeMember("action", action, `one of ${ACTIONS.join(", ")}`);
+  return (
+    findIdentifierProblem("parentID", parentID) ??
+    findListProblem(event, "childEPCs", (element) => findIdentifierProblem("an element of childEPCs", element)) ??
+    findListProblem(event, "childQuantityList", findClassProblem)
+  );
+}
+
+function isPossessingParty(element: unknown): boolean {
+  return getString(getMembers(element).type).replace(TERM_PREFIX_PATTERN, "") === "possessing_party";
+}
+
+function findHandOverProblem(event: Members, role: string): string | undefined {
+  const name = `the ${role} of the possessing_party in ${role}List`;
+  return findListProblem(event, `${role}List`, (element) =>
+    isPossessingParty(element) ? findIdentifierProblem(name, getMembers(element)[role]) : undefined,
+  );
+}
+
+function findPayloadProblem(logType: string, event: Members): string | undefined {
+  const { type, action, parentID, bizStep, errorDeclaration, eventTime } = event;
+  if (typeof event.holder === "number") return describeMember("holder", event.holder, "a string");
+  const holder = getString(event.holder);
+  // EPCIS lets an observation omit its parent.
+  const isPacking =
+    (type === "AggregationEvent" || type === "AssociationEvent") && (action !== "OBSERVE" || isPresent(parentID));
+  const role = HOLDER_ROLES.get(getString(bizStep).replace(TERM_PREFIX_PATTERN, ""));
+  const problem =
+    findKeyProblem(holder) ??
+    (isPacking ? findPackingProblem(event) : undefined) ??
+    (role === undefined ? undefined : findHandOverProblem(event, role));
+  if (problem !== undefined) return problem;
+  const parties = role === undefined ? undefined : event[`${role}List`];
+  const needsTime = isPacking || (holder === "" && Array.isArray(parties) && parties.some(isPossessingParty));
+  if (needsTime && getString(type) === "") return describeMember("type", type, "an EPCIS type, such as ObjectEvent");
+  if ((needsTime || holder !== "") && isPresent(errorDeclaration) && !isObject(errorDeclaration))
+    return describeMember("errorDeclaration", errorDeclaration, "an object");
+  const isTimeRead = needsTime || (isPresent(eventTime) && (holder !== "" || FINAL_TYPES.includes(logType)));
+  if (!isTimeRead || isEventTime(getString(eventTime))) return undefined;
+  return describeMember("eventTime", eventTime, "an RFC 3339 time with its offset, such as 2026-03-01T08:00:00+01:00");
+}

@@ -1,0 +1,146 @@
+package epcis
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
+)
+
+// CheckEvents fails with entry.CodeInvalidArgument if the custody rules would misread a key, or a member that decides a holder,
+// a container or the end of a shipment. Writers call it before they sign. Replicas do not, and other payloads always pass.
+func CheckEvents(events ...entry.Event) error {
+	for index := range events {
+		event := &events[index]
+		if err := cmp.Or(CheckKey(event.Key), checkPayload(event.Type, event.Payload)); err != nil {
+			return entry.Errorf(entry.CodeInvalidArgument, "the event of key %.80q: %v", event.Key, err)
+		}
+	}
+	return nil
+}
+
+// misplacedQualifierPattern matches a Digital Link with a qualifier before its key, or with a serial number in its query.
+var misplacedQualifierPattern = regexp.MustCompile(`^[^?#]*/(?:(?:21|235|10|ser|lot)/[^/?#]+(?:/(?:\d+|cpv|lot|ser)/[^/?#]+)*/(?:01|gtin|8006|itip)|(?:254|glnx)/[^/?#]+/(?:414|gln)|(?:8011|cpsn)/[^/?#]+/(?:8010|cpid))/\d{4}|^[^#]*[?&](?:21|ser)=`)
+
+// CheckKey fails if NormalizeKey would drop a qualifier that is out of place, and so merge distinct objects.
+func CheckKey(key []byte) error {
+	if canonical := NormalizeKey(key); string(canonical) != string(key) && !strings.Contains(string(canonical), "/21/") && misplacedQualifierPattern.Match(key) {
+		return fmt.Errorf("the Digital Link %.200q has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL", key)
+	}
+	return nil
+}
+
+// members maps the names of a JSON object to its values. The last of equal names counts, and null is absent.
+type members map[string]gjson.Result
+
+func mapMembers(object gjson.Result) members {
+	values := members{}
+	for name, value := range object.ForEach {
+		if values[name.Str] = value; value.Type == gjson.Null {
+			delete(values, name.Str)
+		}
+	}
+	return values
+}
+
+func newMemberError(name string, value gjson.Result, expected string) error {
+	return fmt.Errorf("%s is %.80s; expected %s", name, cmp.Or(value.Raw, "missing"), expected)
+}
+
+func checkPayload(logType string, payload []byte) error {
+	var object gjson.Result
+	// Each payload that the rules read has one of these in a member's name.
+	if !slices.ContainsFunc([]string{"Time", "lder", "tID", "EPCs", "List"}, func(fragment string) (isObject bool) {
+		object, isObject = jsonscan.ParseObject(payload, fragment)
+		return isObject
+	}) {
+		return nil
+	}
+	event := mapMembers(object)
+	if event["holder"].Type == gjson.Number {
+		return newMemberError("holder", event["holder"], "a string")
+	}
+	holder := jsonscan.GetString(event["holder"])
+	isPacking, packingErr := event.checkPacking()
+	isHandOver, handOverErr := event.checkHandOver()
+	if err := cmp.Or(CheckKey([]byte(holder)), packingErr, handOverErr); err != nil {
+		return err
+	}
+	needsTime := isPacking || isHandOver && holder == ""
+	if needsTime && jsonscan.GetString(event["type"]) == "" {
+		return newMemberError("type", event["type"], "an EPCIS type, such as ObjectEvent")
+	}
+	if declaration := event["errorDeclaration"]; (needsTime || holder != "") && declaration.Exists() && !declaration.IsObject() {
+		return newMemberError("errorDeclaration", declaration, "an object")
+	}
+	if eventTime := event["eventTime"]; needsTime || eventTime.Exists() && (holder != "" || slices.Contains(finalSteps, logType)) {
+		if _, err := ParseEventTime(jsonscan.GetString(eventTime)); err != nil {
+			return newMemberError("eventTime", eventTime, "an RFC 3339 time with its offset, such as 2026-03-01T08:00:00+01:00")
+		}
+	}
+	return nil
+}
+
+func checkIdentifier(name string, value gjson.Result) error {
+	identifier := jsonscan.GetString(value)
+	if identifier == "" {
+		return newMemberError(name, value, "an identifier")
+	}
+	return CheckKey([]byte(identifier))
+}
+
+// checkList calls checkElement for each element of the member name, which must be an array or absent.
+func (event members) checkList(name string, checkElement func(gjson.Result) error) error {
+	if list := event[name]; list.Exists() && !list.IsArray() {
+		return newMemberError(name, list, "an array")
+	}
+	for _, element := range event[name].Array() {
+		if err := checkElement(element); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (event members) checkPacking() (isPacking bool, _ error) {
+	eventType, action := jsonscan.GetString(event["type"]), jsonscan.GetString(event["action"])
+	// EPCIS lets an observation omit its parent.
+	if eventType != "AggregationEvent" && eventType != "AssociationEvent" || action == "OBSERVE" && !event["parentID"].Exists() {
+		return false, nil
+	} else if !slices.Contains(actions, action) {
+		return true, newMemberError("action", event["action"], fmt.Sprint("one of ", actions))
+	}
+	return true, cmp.Or(
+		checkIdentifier("parentID", event["parentID"]),
+		event.checkList("childEPCs", func(element gjson.Result) error { return checkIdentifier("an element of childEPCs", element) }),
+		event.checkList("childQuantityList", func(element gjson.Result) error {
+			class := mapMembers(element)
+			if _, isAmount := parseAmount(class["quantity"]); class["quantity"].Exists() && !isAmount {
+				return newMemberError("a quantity in childQuantityList", class["quantity"], "a number from 0")
+			} else if unit := class["uom"]; unit.Exists() && unit.Type != gjson.String {
+				return newMemberError("a uom in childQuantityList", unit, "a string")
+			}
+			return checkIdentifier("an epcClass in childQuantityList", class["epcClass"])
+		}))
+}
+
+func (event members) checkHandOver() (isHandOver bool, _ error) {
+	role := getHolderRole(jsonscan.GetString(event["bizStep"]))
+	if role == "" {
+		return false, nil
+	}
+	err := event.checkList(role+"List", func(element gjson.Result) error {
+		if normalizeTerm(jsonscan.GetMemberString(element, "type")) != "possessing_party" {
+			return nil
+		}
+		isHandOver = true
+		return checkIdentifier(fmt.Sprintf("the %s of the possessing_party in %[1]sList", role), mapMembers(element)[role])
+	})
+	return isHandOver, err
+}
