@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -107,4 +108,28 @@ func TestProposalFileRecordsAnUnansweredAttempt(t *testing.T) {
 		results := f.NewClient(f.scanner.Signers[0]).SubmitProposalFile(t.Context(), path, testutil.Must(client.LoadProposal(path)))
 		requireEqual(t, "outcome", results[0].Outcome, expected)
 	}
+}
+
+func TestCopyOfAProposalFileIsNotRefusedWhileItsOriginalCanBeSaved(t *testing.T) {
+	f := newFixture(t, 1)
+	proposal := client.Proposal{Entries: testutil.Must(f.client.Prepare(t.Context(), shard, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}))}
+	proposal.Sign(f.Country.RootSigners[0])
+	originalPath, copyPath := filepath.Join(t.TempDir(), "original.json"), filepath.Join(t.TempDir(), "copy.json")
+	testutil.RequireNoError(t, errors.Join(client.SaveProposal(originalPath, &proposal), client.SaveProposal(copyPath, &proposal)))
+	var attemptCount atomic.Int32
+	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+		if attemptCount.Add(1) == 1 {
+			return newUnknownResult()
+		}
+		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeLimitExceeded})
+	})
+	submitFile := func(path string) client.Outcome {
+		return f.NewClient(f.scanner.Signers[0]).SubmitProposalFile(t.Context(), path, testutil.Must(client.LoadProposal(path)))[0].Outcome
+	}
+	requireEqual(t, "outcome of the original", submitFile(originalPath), client.Unknown)
+	var err error
+	if submitFile(copyPath) == client.Refused {
+		err = errors.New("the copy is refused")
+	}
+	testutil.ExpectFailure(t, "the copy is refused", err)
 }

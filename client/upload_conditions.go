@@ -81,8 +81,12 @@ func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, b
 				}
 				condition.countryPosition = max(queued.record.condition.lastPosition, condition.lastPosition) - condition.lastPosition
 			} else if shard != u.writeShard {
-				// A split precedes the condition, so only a port without one gets this refusal.
-				failure = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; queue the entry again", u.shard, shard)
+				// After a split, the country's shard saves no fallback, so its condition_failed is the verdict of an earlier attempt.
+				var lacksSplit bool
+				condition.lastPosition = impossiblePosition
+				if lacksSplit, err = u.client.isOpenWithoutSplit(ctx, u.shard); lacksSplit {
+					failure = entry.Errorf(entry.CodeUnavailable, "%s now has its own shard, which a condition in %s does not cover; queue the entry again", u.shard, shard)
+				}
 			}
 			if resolved.err = err; err != nil {
 				break

@@ -2,6 +2,8 @@ package custody
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -9,8 +11,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
 )
 
-// GetCondition returns the sum of the key's last positions in the shards of shipment, which must be the latest result
-// of GetShipment. For a port and its predecessor, that is the condition that the answer is still current.
+// ErrConditionUnknown means that the replicas did not confirm a key's last position. The answer itself is still valid.
+var ErrConditionUnknown = errors.New("no majority has listed the key's last position")
+
+// GetCondition returns the sum of the key's last positions as of shipment, which must be the latest result of GetShipment and may
+// be nil. For one shard, or a port and its predecessor, that is the condition that the answer is still current.
+// Rows lack erased and expired events, so it needs each shard's majority, and otherwise fails with ErrConditionUnknown.
 func (r *Reader) GetCondition(ctx context.Context, key string, shipment *Shipment) (sum uint64, _ error) {
 	positions, err := r.findRowPositions(key, shipment)
 	if err != nil {
@@ -18,13 +24,16 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *Shipmen
 	}
 	for _, query := range r.Queries {
 		position := positions[query.Shard]
-		if slices.Contains(r.Predecessors, query.Shard) && r.hasMajority(ctx, query.Shard) {
-			// Rows lack erased and expired events. If the lookup fails, the answer is still valid, and a sum
-			// that is too low is refused with the actual one.
-			last, err := lastevent.FindLastEvent(ctx, r.Log, query.Shard, client.Query{Key: []byte(key), From: position})
-			if err == nil && last <= query.MinPosition {
-				position = max(position, last)
-			}
+		if !r.hasMajority(ctx, query.Shard) {
+			return 0, fmt.Errorf("%w in shard %s", ErrConditionUnknown, query.Shard)
+		}
+		last, err := lastevent.FindLastEvent(ctx, r.Log, query.Shard, client.Query{Key: []byte(key), From: position})
+		if err != nil {
+			return 0, fmt.Errorf("%w in shard %s: %w", ErrConditionUnknown, query.Shard, err)
+		}
+		// An event after the answer must fail the condition.
+		if last <= query.MinPosition {
+			position = max(position, last)
 		}
 		sum += position
 	}
@@ -39,6 +48,9 @@ func (r *Reader) hasMajority(ctx context.Context, shard entry.ShardName) bool {
 
 // findRowPositions returns, by shard, the last position in the rows of key that GetShipment has read.
 func (r *Reader) findRowPositions(key string, shipment *Shipment) (_ map[entry.ShardName]uint64, err error) {
+	if shipment == nil {
+		return map[entry.ShardName]uint64{}, nil
+	}
 	if !slices.ContainsFunc(shipment.Rows, func(row RowAddress) bool { return row.Shard != shipment.Shard }) {
 		return map[entry.ShardName]uint64{shipment.Shard: shipment.LastPosition}, nil
 	}

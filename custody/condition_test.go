@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestGetConditionDoesNotWaitForThePredecessorsMajority(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	defer time.AfterFunc(30*time.Second, cancel).Stop()
-	if sum, err := reader.GetCondition(ctx, "box", shipment); sum != position || err != nil || ctx.Err() != nil {
-		t.Errorf("GetCondition = %d, %v with context error %v; expected %d before the cancellation", sum, err, ctx.Err(), position)
+	if sum, err := reader.GetCondition(ctx, "box", shipment); !errors.Is(err, ErrConditionUnknown) || ctx.Err() != nil {
+		t.Errorf("GetCondition = %d, %v with context error %v; expected ErrConditionUnknown before the cancellation", sum, err, ctx.Err())
 	}
 }

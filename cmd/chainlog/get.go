@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -22,7 +23,7 @@ type getResult struct {
 	State *shipmentState       `json:"state"`
 	Rows  []custody.RowAddress `json:"rows,omitempty"`
 	Note  string               `json:"note,omitempty"`
-	// IfLastPosition is the condition that the answer is still current. It is nil unless SHARDS names one shard.
+	// IfLastPosition is the condition that the answer is still current. It is nil unless SHARDS names one shard, and a majority has answered.
 	IfLastPosition *uint64 `json:"if_last_position,omitempty"`
 }
 
@@ -76,8 +77,10 @@ func newGetCommand(app *application) *cobra.Command {
 			shipment, err := reader.GetShipment(command.Context(), key)
 			var condition *uint64
 			if err == nil && len(named) == 1 {
-				if condition = new(uint64); shipment != nil {
-					*condition, err = reader.GetCondition(command.Context(), key, shipment)
+				condition = new(uint64)
+				if *condition, err = reader.GetCondition(command.Context(), key, shipment); errors.Is(err, custody.ErrConditionUnknown) {
+					app.printNotice("warning: the answer has no if_last_position: %v", err)
+					condition, err = nil, nil
 				}
 			}
 			if err == nil {

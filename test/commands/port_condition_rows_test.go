@@ -27,3 +27,15 @@ func TestConditionOfAnAnswerNeedsNoViewAndOmitsLaterEvents(t *testing.T) {
 		t.Errorf("the condition is %d, expected %d + %d", actual, countryPosition, portPosition)
 	}
 }
+
+func TestConditionFromGetHoldsForAKeyWithoutARow(t *testing.T) {
+	t.Parallel()
+	cluster, _ := openPortAfterHold(t)
+	for _, erasedShards := range []string{"nl", "nl/ams,nl"} {
+		cluster.MustRun("", "erase", erasedShards, "--key", "box", "--remove-hold", "all")
+		answer := harness.DecodeLine[struct {
+			IfLastPosition uint64 `json:"if_last_position"`
+		}](t, cluster.MustRun("", "get", "nl/ams", "box"))
+		cluster.MustRun(formatRelease(answer.IfLastPosition), "append", "nl/ams")
+	}
+}

@@ -65,6 +65,29 @@ func TestEntriesSignedForTheCountryAreNotAppendedAgainInTheNewPort(t *testing.T)
 	}
 }
 
+func TestConditionThatFailedBeforeTheSplitKeepsItsCode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1})
+	ctx, outbox := harness.NewContext(t), testutil.Must(client.OpenOutbox(t.TempDir(), "nl/ams"))
+	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
+	events := []entry.Event{entry.NewEvent("scanned", []byte("box"), nil)}
+	testutil.RequireNoError(t, outbox.Enqueue(
+		client.OutboxEntry{ID: []byte("plain"), Events: events}, client.OutboxEntry{ID: []byte("conditional"), Events: events, IfLastPosition: new(uint64)}))
+	// Without the first receipt file, neither result is stored.
+	outbox.RoutesToCountry, outbox.ReceiptDirectory = true, filepath.Join(t.TempDir(), "absent")
+	testutil.RequireCode(t, outbox.Upload(ctx, cluster.Client, nil), entry.CodeInternal)
+
+	cluster.MustRun("", "shard", "create", "NLAMS")
+	testutil.Must(cluster.Client.GetConfirmedRegistry(ctx, "nl"))
+	outbox.ReceiptDirectory = ""
+	var results []client.OutboxResult
+	testutil.RequireNoError(t, outbox.Upload(ctx, cluster.Client, func(result client.OutboxResult) { results = append(results, result) }))
+	testutil.RequireCode(t, results[1].Err, entry.CodeConditionFailed)
+	if actual := entry.AsError(results[1].Err).LastPosition; actual != results[0].Receipt.Position {
+		t.Errorf("LastPosition is %d, expected %d", actual, results[0].Receipt.Position)
+	}
+}
+
 func TestRecreatedPortRefusesNoEntryThatTheCountryShardHas(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1}), t.TempDir()
