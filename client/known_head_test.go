@@ -61,6 +61,16 @@ func TestConsumerStartsBeforeTheFirstCheckpointBesideABackfillingAndAStoppedRepl
 	})
 }
 
+func TestGetVerifierReturnsNoCheckpointOfAnAbandonedHistory(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		appendEvents(f.scanner, 5)
+		f.SetBehavior(fakecluster.Behavior{Log: f.recoverLog(4, 2, f.Log.AppendCheckpoint()), LacksCheckpoints: true})
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{IsIsolated: true})
+		_, err := f.client.GetVerifier(t.Context(), shard)
+		testutil.RequireCode(t, err, entry.CodeChainMismatch)
+	})
+}
+
 // replaceSigners gives the shard new replicas, and ends the former set at endPosition, as a move after a restore does.
 func (f *fixture) replaceSigners(endPosition uint64) {
 	f.Country.Configure(entry.AddReplicaSet{Shard: shard, Nodes: []uint16{3}, StartPosition: 1}, entry.EndReplicaSet{Shard: shard, EndPosition: endPosition})

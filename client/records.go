@@ -116,10 +116,17 @@ func (c *Client) GetVerifier(ctx context.Context, shard entry.ShardName) (*verif
 		return nil, err
 	}
 	state, err := c.restoreVerifier(ctx, shard, head.Size)
-	if err != nil || state.GetPosition() >= head.Size {
-		return state, err
+	if err != nil {
+		return nil, err
 	}
-	consumer, err := c.NewConsumer(ctx, shard, ConsumerOptions{Start: state})
+	if state.GetPosition() >= head.Size {
+		// The checkpoint may be from a lost node's abandoned history.
+		if err := c.checkReceiptInHead(ctx, Receipt{Shard: shard, Position: state.GetPosition(), ChainHash: state.GetChainHash()}, head); err != nil {
+			return nil, err
+		}
+		return state, nil
+	}
+	consumer, err := c.NewConsumer(ctx, shard, ConsumerOptions{Start: state, KnownHead: head})
 	if err != nil {
 		return nil, err
 	}

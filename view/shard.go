@@ -120,7 +120,7 @@ func (s *shardView) followWithRestarts(ctx context.Context) error {
 		if final, isFinal := errors.AsType[finalError](err); isFinal {
 			return final.error
 		}
-		if ctx.Err() != nil || entry.GetCode(err) == entry.CodePermissionDenied {
+		if code := entry.GetCode(err); ctx.Err() != nil || code == entry.CodePermissionDenied || code == entry.CodeTruncated {
 			return err
 		}
 		if invalid, isInvalid := errors.AsType[*invalidTombstoneError](err); isInvalid {

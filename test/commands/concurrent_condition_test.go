@@ -2,6 +2,7 @@ package commands
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -18,7 +19,7 @@ import (
 // the condition lastPosition. It returns an error if the release is saved.
 func submitConditionalRelease(t *testing.T, cluster *harness.Cluster, shard entry.ShardName, key string, lastPosition uint64, earlierEvents ...entry.Event) error {
 	t.Helper()
-	ctx, events := harness.NewContext(t), append(earlierEvents, entry.NewEvent("customs_release", []byte(key), nil))
+	ctx, events := harness.NewContext(t), slices.Concat(earlierEvents, []entry.Event{entry.NewEvent("customs_release", []byte(key), nil)})
 	request, contents := &api.AppendRequest{Shard: string(shard)}, make([]entry.Entry, len(events))
 	for index := range contents {
 		contents[index].Kind = entry.KindEvents

@@ -2,7 +2,7 @@ import { z } from "zod";
 import { type Entry, needsGrant } from "./entry.js";
 import { checkErasureClaims, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
-import { type Head, verifyHead, type WitnessPolicy } from "./head.js";
+import { type Head, verifyKeptHead, type WitnessPolicy } from "./head.js";
 import { hasValidInheritedSignatures } from "./inheritance.js";
 import { type Tree, verifyConsistency, verifyInclusion } from "./merkle.js";
 import { comparePositions, type DecodedRecord, type HashedRecord, hashRecord } from "./record.js";
@@ -191,8 +191,8 @@ export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = 
 export function verifyForkEvidence(text: string, trust: Trust): [Head, Head] {
   const file = parseJson(text, forkSchema, "invalid_proof");
   const shard = verifyFileRegistry(trust, file).getShard(file.shard);
-  const first = verifyHead(file.first_head, shard);
-  const second = verifyHead(file.second_head, shard);
+  const first = verifyKeptHead(file.first_head, shard);
+  const second = verifyKeptHead(file.second_head, shard);
   ensure(!file.prefix_root.equals(first.root), "invalid_proof", "prefix_root equals the first head's root");
   const isPrefix = verifyConsistency({ size: first.size, root: file.prefix_root }, second, file.consistency_path);
   ensure(isPrefix, "invalid_proof", "prefix_root is not a prefix of the second head's tree");
