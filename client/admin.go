@@ -53,24 +53,31 @@ func (c *Client) appendEntry(ctx context.Context, shard entry.ShardName, content
 // getAgreedGrants returns a state whose grants a majority confirms, so that one replica can
 // neither hide a grant from a revocation nor substitute another key's.
 func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, query stateQuery) (*writerState, error) {
-	states, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
-		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
-	}, func(a, b *writerState) bool {
-		return a.revokedAt == b.revokedAt && a.inheritedCreator == b.inheritedCreator && isSameRevokedKey(a.revokedKey, b.revokedKey) &&
-			proto.Equal(a.successors, b.successors) && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
-			return isSameHeldGrant(a, b) && (query.ignoreAcceptance || a.IsUnaccepted == b.IsUnaccepted)
-		}) && slices.EqualFunc(a.formerGrants, b.formerGrants, func(a, b *api.FormerGrant) bool { return proto.Equal(a, b) })
-	})
+	states, err := c.listAgreedStates(ctx, shard, query, isSameRevokedKey)
 	if err != nil {
 		return nil, err
 	}
 	return states[0], nil
 }
 
-// isSameRevokedKey ignores the fields that a replica without history leaves false.
+// listAgreedStates returns the answers of a majority that agree on the grants, and by isSameDescription on the revoked key.
+func (c *Client) listAgreedStates(ctx context.Context, shard entry.ShardName, query stateQuery, isSameDescription func(a, b *api.RevokedKey) bool) ([]*writerState, error) {
+	return callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
+		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
+	}, func(a, b *writerState) bool {
+		return a.revokedAt == b.revokedAt && a.inheritedCreator == b.inheritedCreator && isSameDescription(a.revokedKey, b.revokedKey) &&
+			proto.Equal(a.successors, b.successors) && slices.EqualFunc(a.grants, b.grants, func(a, b HeldGrant) bool {
+			return isSameHeldGrant(a, b) && (query.ignoreAcceptance || a.IsUnaccepted == b.IsUnaccepted)
+		}) && slices.EqualFunc(a.formerGrants, b.formerGrants, func(a, b *api.FormerGrant) bool { return proto.Equal(a, b) })
+	})
+}
+
+// isSameRevokedKey ignores the fields that describeRevokedKey merges, and HasNeverDelegated, which needs history.
 func isSameRevokedKey(a, b *api.RevokedKey) bool {
 	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() && slices.EqualFunc(a.GetFormerKeys(), b.GetFormerKeys(), slices.Equal) &&
-		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool { return proto.Equal(a, b) })
+		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool {
+			return slices.Equal(a.GetEntry(), b.GetEntry()) && a.GetIsReinstated() == b.GetIsReinstated()
+		})
 }
 
 // ListGrants returns the live grants that key holds in shard, in the order in which it received them, as a

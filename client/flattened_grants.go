@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
 // Below entry.FeatureLevelRecordedFacts, an operator could open a port with copies of a broker's descendants that
@@ -58,7 +59,9 @@ func (c *Client) listShardsWithCopies(ctx context.Context, pattern entry.ShardNa
 // listDelegatedGrants returns the live and ended descendants of the grants that key has held in shard. It omits those
 // whose holder has a live grant there from another issuer.
 func (c *Client) listDelegatedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]keyhistory.Original, error) {
-	if described, err := c.describeRevokedKey(ctx, shard, c.signer.GetPublicKey(), key); err != nil || described.GetHasNeverDelegated() {
+	// Below entry.FeatureLevelRecordedFacts, only some nodes of a majority may describe the key.
+	states, err := c.listAgreedStates(ctx, shard, newRevokedKeyQuery(c.signer.GetPublicKey(), key), func(_, _ *api.RevokedKey) bool { return true })
+	if err != nil || states[0].revokedKey.GetHasNeverDelegated() {
 		return nil, err
 	}
 	state, err := c.GetConfirmedVerifier(ctx, shard)

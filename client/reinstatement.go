@@ -11,30 +11,31 @@ import (
 
 // knownRevocation is a revoke_key entry that applies to an issuer in some shard.
 type knownRevocation struct {
-	data                        []byte
-	digest                      entry.Hash
-	isCountryWide, isReinstated bool
+	data   []byte
+	digest entry.Hash
+	// isPooled reports that only a node's pool lists it, so the shard may lack it.
+	isCountryWide, isReinstated, isPooled bool
+}
+
+func containsRevocation(known []knownRevocation, digest entry.Hash) bool {
+	return slices.ContainsFunc(known, func(revocation knownRevocation) bool { return revocation.digest == digest })
 }
 
 func (c *Client) listRevocations(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey) (known []knownRevocation, _ error) {
+	if state, err := c.getRegistryForRevocations(ctx, shard.GetCountry()); state == nil {
+		return nil, err
+	}
 	described, err := c.describeRevokedKey(ctx, shard, issuer, key)
-	for _, listed := range described.GetRevocations() {
+	for index, listed := range slices.Concat(described.GetRevocations(), described.GetPooledRevocations()) {
 		decoded, err := entry.Decode(listed.GetEntry())
 		if err != nil || decoded.RevokeKey == nil || decoded.RevokeKey.PublicKey != key {
 			return nil, entry.Errorf(entry.CodeMalformedFrame, "shard %s lists an entry that is no revocation of key %s", shard, key)
 		}
-		known = append(known, knownRevocation{listed.GetEntry(), decoded.ComputeDigest(entry.Hash{}), decoded.RevokeKey.Country != "", listed.GetIsReinstated()})
-	}
-	return known, err
-}
-
-func planReinstatement(known []knownRevocation) (entries []entry.Entry) {
-	for _, revocation := range known {
-		if !revocation.isReinstated {
-			entries = append(entries, entry.Entry{Kind: entry.KindReinstate, Reinstate: &entry.Reinstate{Revocation: revocation.digest}})
+		if digest := decoded.ComputeDigest(entry.Hash{}); !containsRevocation(known, digest) {
+			known = append(known, knownRevocation{listed.GetEntry(), digest, decoded.RevokeKey.Country != "", listed.GetIsReinstated(), index >= len(described.GetRevocations())})
 		}
 	}
-	return entries
+	return known, err
 }
 
 // Reinstate lets the Client's key grant a revoked key again in the shards of pattern, such as "nl/rtm" or "nl/*". It
@@ -54,7 +55,7 @@ func (c *Client) Reinstate(ctx context.Context, pattern entry.ShardName, key ent
 		index := slices.Index(shards, shard)
 		err := failures[index]
 		if err == nil {
-			err = c.reinstateIn(ctx, shard, knownByShard[index], knownAnywhere)
+			err = c.reinstateIn(ctx, shard, key, knownByShard[index], knownAnywhere)
 		}
 		if err != nil {
 			return fmt.Errorf("reinstate key %s in %s: %w", key, shard, err)
@@ -63,25 +64,28 @@ func (c *Client) Reinstate(ctx context.Context, pattern entry.ShardName, key ent
 	})...)
 }
 
-func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, known, knownAnywhere []knownRevocation) error {
-	var unsigned []knownRevocation
-	for _, revocation := range knownAnywhere {
-		isSame := func(other knownRevocation) bool { return other.digest == revocation.digest }
-		if !revocation.isCountryWide || slices.ContainsFunc(known, isSame) || slices.ContainsFunc(unsigned, isSame) {
-			continue
-		}
-		// Submit would hide the verdict's code. A delayed copy does no more than one that the nodes pass on.
-		switch err := c.SubmitNew(ctx, shard, revocation.data)[0].Err; {
-		case err == nil:
-			revocation.isReinstated = false
-			known = append(known, revocation)
-		case isReversedByRotation(entry.GetCode(err)): // Its signer has no authority in this shard.
-			unsigned = append(unsigned, revocation)
-		default:
-			return err
-		}
+// CopyReinstatement is Reinstate in destination for only those revocations of key that are lifted for the Client's key in source.
+func (c *Client) CopyReinstatement(ctx context.Context, source, destination entry.ShardName, key entry.PublicKey) error {
+	lifted, sourceErr := c.listRevocations(ctx, source, c.getIssuerKey(ctx, source), key)
+	known, destinationErr := c.listRevocations(ctx, destination, c.getIssuerKey(ctx, destination), key)
+	if err := errors.Join(sourceErr, destinationErr); err != nil {
+		return err
 	}
-	for _, result := range c.AppendEntries(ctx, shard, planReinstatement(known)...) {
+	lifted = slices.DeleteFunc(lifted, func(revocation knownRevocation) bool { return !revocation.isReinstated })
+	known = slices.DeleteFunc(known, func(revocation knownRevocation) bool { return !containsRevocation(lifted, revocation.digest) })
+	return c.reinstateIn(ctx, destination, key, known, nil)
+}
+
+func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, key entry.PublicKey, known, knownAnywhere []knownRevocation) error {
+	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, c.getIssuerKey(ctx, shard), key, known, knownAnywhere)
+	for index := 0; index < len(substitutes) && err == nil; index++ {
+		substitutes[index].Sign(entry.Hash{}, c.signer)
+		err = c.SubmitNew(ctx, shard, substitutes[index].Encode())[0].Err
+	}
+	if err != nil {
+		return err
+	}
+	for _, result := range c.AppendEntries(ctx, shard, reinstatements...) {
 		if result.Err != nil {
 			return result.Err
 		}
@@ -89,8 +93,48 @@ func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, known, 
 	return nil
 }
 
+// planReinstatement returns the unsigned entries with which issuer lifts known, the revocations of key that apply to it in shard.
+// It first submits those of known and knownAnywhere that the shard may lack. One that the shard refuses needs a substitute.
+func (c *Client) planReinstatement(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey, known, knownAnywhere []knownRevocation) (substitutes, reinstatements []entry.Entry, _ error) {
+	shardID, err := c.GetShardID(ctx, shard)
+	if err != nil {
+		return nil, nil, err
+	}
+	isVisited := map[entry.Hash]bool{}
+	for index, revocation := range slices.Concat(known, knownAnywhere) {
+		isKnown, digest := index < len(known), revocation.digest
+		isSkipped := isVisited[digest] || isKnown && revocation.isReinstated || !isKnown && !revocation.isCountryWide
+		if isVisited[digest] = true; isSkipped {
+			continue
+		}
+		if !isKnown || revocation.isPooled {
+			// Submit would hide the verdict's code. A delayed copy does no more than one that the nodes pass on.
+			switch err := c.SubmitNew(ctx, shard, revocation.data)[0].Err; {
+			case err == nil, entry.GetCode(err) == entry.CodeInvalidTarget: // A port has no receipt for one that it has inherited.
+			case !isReversedByRotation(entry.GetCode(err)) && entry.GetCode(err) != entry.CodeLimitExceeded:
+				return nil, nil, err
+			case !isKnown:
+				continue
+			default:
+				substitute := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{PublicKey: key, Signer: issuer, ScopeID: shardID, Nonce: entry.GetSubstituteNonce(digest)}}
+				if digest = substitute.ComputeDigest(entry.Hash{}); containsRevocation(known, digest) {
+					continue
+				}
+				substitutes = append(substitutes, substitute)
+			}
+		}
+		reinstatements = append(reinstatements, entry.Entry{Kind: entry.KindReinstate, Reinstate: &entry.Reinstate{Revocation: digest}})
+	}
+	return substitutes, reinstatements, nil
+}
+
 // PlanRootReinstatement returns the entries that let the root keys grant a revoked key again in shard, for Prepare.
+// Like Reinstate, it first gives the shard the revocations that it lacks.
 func (c *Client) PlanRootReinstatement(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]entry.Entry, error) {
 	known, err := c.listRevocations(ctx, shard, entry.PublicKey{}, key)
-	return planReinstatement(known), err
+	if err != nil {
+		return nil, err
+	}
+	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, entry.PublicKey{}, key, known, nil)
+	return slices.Concat(substitutes, reinstatements), err
 }

@@ -9,8 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
@@ -47,8 +50,8 @@ func (c *Client) Revoke(ctx context.Context, pattern entry.ShardName, key entry.
 		if err != nil || hasFailure(results) {
 			return results, err
 		}
-		// A copy's own revoke entry would be refused if a node forwarded one of these first.
-		for _, signed := range revocation.savedWithFormerKeys.Range {
+		// Each shard then bars the key when Revoke returns. A copy's own revoke entry would also be refused if a node forwarded one of these first.
+		for _, signed := range revocation.savedEntries.Range {
 			c.forwardRevocation(ctx, signed.(*entry.Entry))
 		}
 		copies, err := planCopies()
@@ -71,8 +74,8 @@ type keyRevocation struct {
 	fields entry.RevokeKey
 	// sourceShards can have the originals of flattened copies that the revocation's scope includes.
 	sourceShards []entry.ShardName
-	// savedWithFormerKeys maps the digest of each saved entry with former keys to that *entry.Entry.
-	savedWithFormerKeys sync.Map
+	// savedEntries maps the digest of each saved entry to that *entry.Entry.
+	savedEntries sync.Map
 	// isSupported reports that the country's feature level has the revoke_key entry.
 	isSupported bool
 	isSaved     atomic.Bool
@@ -93,15 +96,24 @@ func (c *Client) newKeyRevocation(ctx context.Context, pattern entry.ShardName, 
 	if err != nil {
 		return nil, err
 	}
-	state, err := c.GetCachedRegistry(ctx, scope.GetCountry())
-	if err == nil && state.GetFeatureLevel() < entry.KindRevokeKey.GetFeatureLevel() {
-		state, err = c.GetRegistry(ctx, scope.GetCountry())
-	}
-	revocation.isSupported = err == nil && state.GetFeatureLevel() >= entry.KindRevokeKey.GetFeatureLevel()
+	state, err := c.getRegistryForRevocations(ctx, scope.GetCountry())
+	revocation.isSupported = state != nil
 	if revocation.isSupported && revocation.fields.Country != "" {
 		revocation.sourceShards = keyhistory.ListSourceShards(state)
 	}
 	return revocation, err
+}
+
+// getRegistryForRevocations returns nil if the feature level of country lacks the revoke_key entry.
+func (c *Client) getRegistryForRevocations(ctx context.Context, country string) (*registry.State, error) {
+	state, err := c.GetCachedRegistry(ctx, country)
+	if err == nil && state.GetFeatureLevel() < entry.KindRevokeKey.GetFeatureLevel() {
+		state, err = c.GetRegistry(ctx, country)
+	}
+	if err != nil || state.GetFeatureLevel() < entry.KindRevokeKey.GetFeatureLevel() {
+		return nil, err
+	}
+	return state, nil
 }
 
 // listFormerKeys returns the former keys for the entry of shard. Each shard gets only those that it has reported, so
@@ -131,15 +143,29 @@ func (c *Client) getIssuerKey(ctx context.Context, shard entry.ShardName) entry.
 	return key
 }
 
-// describeRevokedKey returns what a majority of shard reports about the revocation of key by issuer.
-func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey) (*api.RevokedKey, error) {
+func newRevokedKeyQuery(issuer, key entry.PublicKey) stateQuery {
 	query := newHeldGrantsQuery(issuer)
 	query.revokedKey = key[:]
-	state, err := c.getAgreedGrants(ctx, shard, query)
+	return query
+}
+
+// describeRevokedKey returns what a majority of shard reports about the revocation of key by issuer. One replica
+// suffices for the fields that can only cause a further entry.
+func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey) (*api.RevokedKey, error) {
+	states, err := c.listAgreedStates(ctx, shard, newRevokedKeyQuery(issuer, key), isSameRevokedKey)
 	if err != nil {
 		return nil, err
 	}
-	return state.revokedKey, nil
+	merged := &api.RevokedKey{}
+	proto.Merge(merged, states[0].revokedKey)
+	for _, state := range states[1:] {
+		merged.HasHeldGrant = merged.HasHeldGrant || state.revokedKey.GetHasHeldGrant()
+		merged.PooledRevocations = append(merged.PooledRevocations, state.revokedKey.GetPooledRevocations()...)
+		for index, revocation := range state.revokedKey.GetRevocations() {
+			merged.Revocations[index].IsPartial = merged.Revocations[index].IsPartial || revocation.GetIsPartial()
+		}
+	}
+	return merged, nil
 }
 
 // findEarlier returns a saved revocation that makes r redundant in a shard where it would end no grant, or nil.
@@ -147,7 +173,7 @@ func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.Revoke
 	for _, earlier := range slices.Backward(described.GetRevocations()) {
 		decoded, err := entry.Decode(earlier.GetEntry())
 		isUnlisted := func(key entry.PublicKey) bool { return !slices.Contains(decoded.RevokeKey.FormerKeys, key) }
-		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && (decoded.RevokeKey.Country != "" || r.fields.Country == "") &&
+		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && !earlier.GetIsPartial() && (decoded.RevokeKey.Country != "" || r.fields.Country == "") &&
 			!slices.ContainsFunc(r.listFormerKeys(shard, described), isUnlisted) {
 			return earlier.GetEntry()
 		}
@@ -155,10 +181,10 @@ func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.Revoke
 	return nil
 }
 
-// isNeededIn reports whether r would end a grant of shard, or bar a key whose grants there have all ended.
+// isNeededIn reports whether r would end a grant of shard, or bar a key that it has known and that holds no live grant there.
 func (r *keyRevocation) isNeededIn(shard entry.ShardName, described *api.RevokedKey, liveGrantCount int) bool {
-	return described.GetTargetCount() > 0 ||
-		described.GetCanSign() && described.GetHasHeldGrant() && liveGrantCount == 0 && !shard.IsRegistry() && r.findEarlier(shard, described) == nil
+	isKnown := described.GetHasHeldGrant() || slices.ContainsFunc(described.GetRevocations(), (*api.KeyRevocation).GetIsPartial)
+	return described.GetTargetCount() > 0 || described.GetCanSign() && isKnown && liveGrantCount == 0 && r.findEarlier(shard, described) == nil
 }
 
 func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName, formerKeys []entry.PublicKey) []Result {
@@ -168,9 +194,7 @@ func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName, for
 	results := r.client.SubmitNew(ctx, shard, signed.Encode())
 	if !hasFailure(results) {
 		r.isSaved.Store(true)
-		if len(formerKeys) > 0 {
-			r.savedWithFormerKeys.Store(signed.ComputeDigest(entry.Hash{}), &signed)
-		}
+		r.savedEntries.Store(signed.ComputeDigest(entry.Hash{}), &signed)
 	}
 	return results
 }

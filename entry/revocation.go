@@ -62,6 +62,10 @@ func (r *RevokeKey) validate() error {
 	return validateCount("former key", len(r.FormerKeys), 0, MaxRevocationFormerKeys)
 }
 
+// GetSubstituteNonce returns the Nonce of a substitute for the revocation with digest. A shard that cannot accept that
+// revocation records a substitute instead, which an issuer can then reinstate. No verdict depends on this.
+func GetSubstituteNonce(digest Hash) [16]byte { return [16]byte(digest[:16]) }
+
 // Reinstate lets its signer, and the signer's renewals and descendants, grant a revoked key again.
 type Reinstate struct {
 	// Revocation is the digest of a revoke_key entry of the shard.

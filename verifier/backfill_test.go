@@ -2,12 +2,14 @@ package verifier_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -182,5 +184,82 @@ func TestOnlyOperatorsListFormerKeysAndNoneThatABrokerAssigned(t *testing.T) {
 func TestClientCannotSubmitABackfill(t *testing.T) {
 	if verifier.Prepare(entry.Hash{}, [][]byte{keyhistory.EncodeBackfill()})[0].CheckSubmission() == nil {
 		t.Fatal("CheckSubmission accepted a backfill entry")
+	}
+}
+
+// newLogWithLinkedCopy returns a shard with a flattened copy whose issuer key is that of "broker".
+func newLogWithLinkedCopy(t *testing.T) (*logtest.Log, *logtest.Writer) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	copied := requireGrantVerdict(t, log.Admin, "copy", "copy", 2, "")
+	requireVerdict(t, log.AppendData(keyhistory.EncodeBackfill(entry.BackfilledGrant{Position: copied.Grant, IssuerKeys: listNamedKeys("broker")})), "")
+	return log, copied
+}
+
+func TestRevocationWithoutFormerKeysDoesNotHideAReplacedSigner(t *testing.T) {
+	log, copied := newLogWithLinkedCopy(t)
+	forwarded := testutil.Must(entry.Decode(signWithFormerKeys(log.Admin, "successor", "broker")))
+	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "successor")), "")
+	log.Admin.Rotate(log.Admin, logtest.NewSigner("new operator"))
+	requireFillerVerdict(t, copied, "")
+	countMissedGrants := func() int {
+		state := log.CopyVerifier()
+		return len(state.GetRevocations().ListMissedGrants(&verifier.Revocation{RevokeKey: *forwarded.RevokeKey}, state.GetTimestamp()))
+	}
+	if count := countMissedGrants(); count != 1 {
+		t.Fatalf("got %d missed grants, expected the live copy", count)
+	}
+	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "successor", "broker")), "")
+	if count := countMissedGrants(); count != 0 {
+		t.Fatalf("got %d missed grants after the new operator has signed, expected 0", count)
+	}
+}
+
+func TestFormerKeyOfAnotherLiveBrokerIsNotSuggested(t *testing.T) {
+	for _, rotator := range []string{"operator", "broker", "nobody"} {
+		t.Run("rotated by "+rotator, func(t *testing.T) {
+			log, copied := newLogWithLinkedCopy(t)
+			broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
+			if signer := map[string]*logtest.Writer{"operator": log.Admin, "broker": broker}[rotator]; signer != nil {
+				signer.Rotate(broker, logtest.NewSigner("successor"))
+			}
+			child := requireGrantVerdict(t, requireGrantVerdict(t, log.Admin, "rival", "rival", 2, ""), "broker", "broker", 1, "")
+			child.Rotate(child, logtest.NewSigner("intermediate"))
+			child.Rotate(child, logtest.NewSigner("revoked"))
+			state := log.CopyVerifier()
+			keys := state.GetRevocations().ListRevocationFormerKeys(getNamedKey("revoked"), log.Admin.GetPublicKey(), state.GetTimestamp())
+			if expected := listNamedKeys("intermediate"); !slices.Equal(keys, expected) {
+				t.Fatalf("the former keys are %v, expected %v", keys, expected)
+			}
+			requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked", "intermediate")), "")
+			requireFillerVerdict(t, child, entry.CodeGrantRevoked)
+			requireFillerVerdict(t, copied, "")
+		})
+	}
+}
+
+// In both cases the stolen key of "broker" gets a grant from another broker or from the operator, and rotates it to a key that the operator revokes.
+func TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
+	for _, isSecondLevel := range []bool{true, false} {
+		t.Run(fmt.Sprint("second level ", isSecondLevel), func(t *testing.T) {
+			log, copied := newLogWithLinkedCopy(t)
+			issuer := log.Admin
+			if isSecondLevel {
+				log.Admin.Rotate(requireGrantVerdict(t, log.Admin, "broker", "broker", 2, ""), logtest.NewSigner("successor"))
+			} else {
+				issuer = requireGrantVerdict(t, log.Admin, "rival", "rival", 2, "")
+			}
+			stolen := requireGrantVerdict(t, issuer, "broker", "another subject", 1, "")
+			stolen.Rotate(stolen, logtest.NewSigner("revoked"))
+			state, formerNames := log.CopyVerifier(), []string{}
+			if slices.Contains(state.GetRevocations().ListRevocationFormerKeys(getNamedKey("revoked"), log.Admin.GetPublicKey(), state.GetTimestamp()), getNamedKey("broker")) {
+				formerNames = append(formerNames, "broker")
+			}
+			requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked", formerNames...)), "")
+			var err error
+			if _, isLive := log.CopyVerifier().FindLiveGrant(copied.Grant); !isLive {
+				err = fmt.Errorf("the revocation with former keys %q ended the copy at position %d", formerNames, copied.Grant)
+			}
+			testutil.ExpectFailure(t, "ended the copy", err)
+		})
 	}
 }

@@ -15,16 +15,21 @@ type Revocations interface {
 	HasUntrackedRotations() bool
 	CountUntrackedRotations(grant *Grant) int
 	AcceptsIssuerKeys(grant *Grant) bool
+	HasIssuerKeys(position uint64) bool
+	HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool
+	WasBelowKey(grant *Grant, key entry.PublicKey) bool
 	HasFinalBackfill() bool
 	NeedsAccounts() bool
 	ListRevocations() []*Revocation
 	ListRevocationsOf(key entry.PublicKey) []*Revocation
 	GetRevocation(digest entry.Hash) *Revocation
-	GetCoverage(revocation *Revocation, issuerPosition uint64) (isCovered, isReinstated bool)
+	GetCoverage(revocation *Revocation, issuerPosition uint64) authority.Coverage
+	CheckBars(revocations []*Revocation, issuerPosition uint64) *entry.Error
 	HasCurrentSigner(e *entry.Entry, timestamp int64) bool
 	ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) []entry.PublicKey
 	ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant
-	NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool
+	ListMissedGrants(revocation *Revocation, timestamp int64) []*Grant
+	EndsOnlyReinstatedGrants(revocation *Revocation, timestamp int64) bool
 }
 
 // GetRevocations returns the shard's revoked keys.

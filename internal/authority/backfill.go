@@ -143,23 +143,46 @@ func (s *State) listPrecedingKeys(grant *Grant, key entry.PublicKey) []entry.Pub
 
 // ListRevocationFormerKeys returns the FormerKeys for a revocation of key by signer. The oldest come first, since copies
 // precede the backfill. Only the root keys and operators get any: no other signer is an ancestor of a flattened copy.
+// It omits a key whose copies belong to a live second-level grant that key does not control.
 func (s *State) ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) (formerKeys []entry.PublicKey) {
 	grants := s.listControlledGrants(key)
 	slices.SortFunc(grants, func(a, b *Grant) int { return cmp.Compare(a.Position, b.Position) })
 	isOperatorOrRoot := func(ancestor *Grant) bool {
 		return ancestor.PublicKey == signer && len(ancestor.Issuers) < 2 && ancestor.IsLive(timestamp)
 	}
+	isOtherBroker := func(grant *Grant) bool {
+		return grant.IsFromOperator() && grant.CanDelegate() && grant.IsLive(timestamp) && !slices.Contains(grants, grant)
+	}
 	for _, grant := range grants {
 		if key == signer || !grant.CanDelegate() || !slices.ContainsFunc(s.ListPath(grant.Parent), isOperatorOrRoot) {
 			continue
 		}
 		for _, formerKey := range s.listPrecedingKeys(grant, key) {
-			if len(formerKeys) < entry.MaxRevocationFormerKeys && !slices.Contains(formerKeys, formerKey) {
+			if len(formerKeys) < entry.MaxRevocationFormerKeys && !slices.Contains(formerKeys, formerKey) &&
+				!slices.ContainsFunc(s.byKey[formerKey], isOtherBroker) && !slices.ContainsFunc(s.byFormerKey[formerKey], isOtherBroker) {
 				formerKeys = append(formerKeys, formerKey)
 			}
 		}
 	}
 	return formerKeys
+}
+
+// HasIssuerKeys reports whether a backfill has recorded the grant at position as a flattened copy.
+func (s *State) HasIssuerKeys(position uint64) bool { return s.issuerKeys[position] != nil }
+
+// HasCopyBelowKey reports whether a live grant with issuer keys satisfies WasBelowKey.
+func (s *State) HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool {
+	// Most revocations are signed by brokers, which need no scan.
+	isOperator := func(grant *Grant) bool { return len(grant.Issuers) < 2 }
+	if key != (entry.PublicKey{}) && !slices.ContainsFunc(s.byKey[key], isOperator) && !slices.ContainsFunc(s.byFormerKey[key], isOperator) {
+		return false
+	}
+	for position := range s.issuerKeys {
+		if grant := s.grants[position]; grant.IsLive(timestamp) && s.WasBelowKey(grant, key) {
+			return true
+		}
+	}
+	return false
 }
 
 // pruneIssuerKeys removes the issuer keys of pruned grants.

@@ -34,7 +34,7 @@ func (s *State) ListFacts() (facts [][]byte) {
 	}
 	for _, revocation := range s.revocations {
 		fact := codec.AppendBytes(binary.AppendUvarint([]byte{factRevocation}, revocation.Position), revocation.Data)
-		facts = append(facts, codec.AppendList(fact, revocation.signerPaths, appendArray))
+		facts = append(facts, codec.AppendList(fact, revocation.SignerPaths, appendArray))
 		for _, identity := range slices.SortedFunc(maps.Keys(revocation.reinstaters), compareHashes) {
 			facts = append(facts, slices.Concat([]byte{factReinstater}, revocation.Digest[:], identity[:]))
 		}
@@ -137,7 +137,7 @@ func (s *State) readRevocation(reader *codec.Reader, position uint64) (apply fun
 		return nil
 	}
 	revocation := newRevocation(decoded, position)
-	revocation.signerPaths = codec.ReadList(reader, maxSignerPaths, readArray[entry.Hash])
+	revocation.SignerPaths = codec.ReadList(reader, maxSignerPaths, readArray[entry.Hash])
 	if s.revocationsByDigest[revocation.Digest] != nil {
 		reader.Fail("revocation %s is repeated", revocation.Digest)
 	}

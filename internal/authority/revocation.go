@@ -18,15 +18,18 @@ type Revocation struct {
 	Data []byte
 	// Position is 0 for a revocation that a port has inherited.
 	Position uint64
+	// SignerPaths are the subject paths of the grants under which the signer could delegate.
+	SignerPaths []entry.Hash
 
-	// signerPaths are the subject paths of the grants under which the signer could delegate.
-	signerPaths []entry.Hash
 	// reinstaters are the identities that have signed a reinstate entry for it.
 	reinstaters map[entry.Hash]bool
 }
 
+// HasReinstaters reports whether any issuer has lifted the revocation.
+func (r *Revocation) HasReinstaters() bool { return len(r.reinstaters) > 0 }
+
 func (r *Revocation) isSignedBy(identity entry.Hash) bool {
-	return identity == entry.Hash(r.Signer) || slices.Contains(r.signerPaths, identity)
+	return identity == entry.Hash(r.Signer) || slices.Contains(r.SignerPaths, identity)
 }
 
 // computeSubjectPath hashes the subjects from the root keys to grant. A renewal has the same path, whatever its key.
@@ -61,28 +64,12 @@ func (s *State) ListRevocationsOf(key entry.PublicKey) []*Revocation { return s.
 // GetRevocation returns the revocation with digest, or nil.
 func (s *State) GetRevocation(digest entry.Hash) *Revocation { return s.revocationsByDigest[digest] }
 
-// GetCoverage reports whether revocation applies to new grants under the grant at issuerPosition, and whether
-// that issuer or an ancestor has reinstated the key.
-func (s *State) GetCoverage(revocation *Revocation, issuerPosition uint64) (isCovered, isReinstated bool) {
-	isCovered = revocation.Signer == revocation.PublicKey
-	for _, identity := range listIdentities(s.ListPath(issuerPosition)...) {
-		isCovered = isCovered || revocation.isSignedBy(identity)
-		isReinstated = isReinstated || revocation.reinstaters[identity]
-	}
-	return isCovered, isReinstated
-}
-
 // checkRecipient checks that key may hold a child of the grant at issuerPosition.
 func (s *State) checkRecipient(key entry.PublicKey, issuerPosition uint64) *entry.Error {
 	if err := CheckKeys(key); err != nil {
 		return err
 	}
-	for _, revocation := range s.revocationsByKey[key] {
-		if isCovered, isReinstated := s.GetCoverage(revocation, issuerPosition); isCovered && !isReinstated {
-			return entry.Errorf(entry.CodeKeyRevoked, "key %s was revoked for the holder of grant %d; use a new key, or 'chainlog grant --reinstate' if this one is not compromised", key, issuerPosition)
-		}
-	}
-	return nil
+	return s.CheckBars(s.revocationsByKey[key], issuerPosition)
 }
 
 // HasCurrentSigner reports whether the signer of e, a revoke_key entry, has authority at timestamp.
@@ -122,9 +109,9 @@ func (s *State) ApplyRevocation(e *entry.Entry, position uint64, timestamp int64
 	account, _ := s.selectAccount(e.RevokeKey, timestamp)
 	s.chargeAccount(account, 1)
 	for _, grant := range s.ListGrantsOf(revocation.Signer) {
-		if grant.IsLive(timestamp) && grant.CanDelegate() && len(revocation.signerPaths) < maxSignerPaths {
-			if path := computeSubjectPath(grant); !slices.Contains(revocation.signerPaths, path) {
-				revocation.signerPaths = append(revocation.signerPaths, path)
+		if grant.IsLive(timestamp) && grant.CanDelegate() && len(revocation.SignerPaths) < maxSignerPaths {
+			if path := computeSubjectPath(grant); !slices.Contains(revocation.SignerPaths, path) {
+				revocation.SignerPaths = append(revocation.SignerPaths, path)
 			}
 		}
 	}
@@ -144,23 +131,7 @@ func (s *State) addRevocation(revocation *Revocation) {
 	}
 	s.revocations, s.revocationsByDigest[revocation.Digest] = append(s.revocations, revocation), revocation
 	s.revocationsByKey[revocation.PublicKey] = append(s.revocationsByKey[revocation.PublicKey], revocation)
-	s.revocationBytes += maxFactHeaderBytes + len(revocation.Data) + len(revocation.signerPaths)*len(entry.Hash{})
-}
-
-// NeedsNewSignature reports whether a revocation whose signer has been replaced in the shard
-// would otherwise have ended a live grant that no other revocation of the key covers.
-func (s *State) NeedsNewSignature(revocation *entry.RevokeKey, timestamp int64) bool {
-	return slices.ContainsFunc(s.listDependentGrants(revocation), func(grant *Grant) bool {
-		wasSigner := func(ancestor *Grant) bool {
-			return ancestor.PublicKey == revocation.Signer || s.hasFormerKey(ancestor, revocation.Signer)
-		}
-		coversGrant := func(other *Revocation) bool {
-			isCovered, _ := s.GetCoverage(other, grant.Parent)
-			return isCovered
-		}
-		return grant.IsLive(timestamp) && (revocation.Signer == revocation.PublicKey || slices.ContainsFunc(s.ListPath(grant.Parent), wasSigner)) &&
-			!slices.ContainsFunc(s.revocationsByKey[revocation.PublicKey], coversGrant)
-	})
+	s.revocationBytes += maxFactHeaderBytes + len(revocation.Data) + len(revocation.SignerPaths)*len(entry.Hash{})
 }
 
 // CheckReinstatement is the check of a reinstate entry that a subset of the log cannot make.

@@ -30,25 +30,13 @@ func (h History) BuildFormerKeys(state *verifier.Verifier) ([][]byte, error) {
 
 // BuildIssuerKeys returns the backfill entries for the copies of originals in state, whose history is h, and the final one.
 func (h History) BuildIssuerKeys(state *verifier.Verifier, originals []Original) [][]byte {
-	bySubject := map[string][]Original{}
-	for _, original := range originals {
-		bySubject[original.Subject] = append(bySubject[original.Subject], original)
-	}
-	issuingShard := state.GetShardName()
-	if state.GetInheritance().Predecessor != (entry.Hash{}) {
-		issuingShard = entry.ShardName(issuingShard.GetCountry())
-	}
 	var grants []entry.BackfilledGrant
-	for _, grant := range state.ListGrants() {
-		copied := h[grant.Position]
-		if copied == nil || !grant.IsLive(state.GetTimestamp()) || !state.GetRevocations().AcceptsIssuerKeys(&grant) {
+	for grant, matches := range h.matchCopies(state, originals) {
+		if !state.GetRevocations().AcceptsIssuerKeys(grant) {
 			continue
 		}
 		var keys []entry.PublicKey
-		for _, original := range slices.Backward(bySubject[grant.Subject]) {
-			if !original.MatchesCopy(issuingShard, copied.Grant, copied.issuedAt) {
-				continue
-			}
+		for _, original := range slices.Backward(matches) {
 			for _, key := range original.IssuerKeys {
 				if len(keys) < entry.MaxIssuerKeys && !slices.Contains(keys, key) {
 					keys = append(keys, key)

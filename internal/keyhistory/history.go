@@ -42,7 +42,8 @@ func (h History) AddRecord(position uint64, timestamp int64, e *entry.Entry) {
 // Original is a grant that an operator may have copied to another shard as its own child.
 type Original struct {
 	*Grant
-	shard entry.ShardName
+	shard    entry.ShardName
+	position uint64
 	// IssuerKeys are the keys whose revocation ends its copies. The last key of each ancestor precedes all earlier ones.
 	IssuerKeys []entry.PublicKey
 }
@@ -65,7 +66,7 @@ func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool
 		}
 	}
 	for _, position := range positions {
-		original := Original{h[position], state.GetShardName(), keysBelow[h[position].parent]}
+		original := Original{h[position], state.GetShardName(), position, keysBelow[h[position].parent]}
 		for _, other := range state.ListGrantsOf(original.keys[len(original.keys)-1]) {
 			if other.Subject == original.Subject && other.Parent != original.parent && other.IsLive(state.GetTimestamp()) {
 				original.IssuerKeys = slices.DeleteFunc(slices.Clone(original.IssuerKeys), func(key entry.PublicKey) bool { return !slices.Contains(keysBelow[other.Parent], key) })

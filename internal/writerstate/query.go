@@ -85,7 +85,11 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "revoked_key has %d bytes, expected %d", len(request.RevokedKey), len(key))
 	}
 	if request.IncludeFormer {
-		q.rotated, q.pendingCopies = state.ListRotatedGrants(), state.ListGrantsOf(key.DerivePendingKey())
+		// A pending copy cannot be rotated to a barred key.
+		recorded := state.GetRevocations()
+		q.rotated, q.pendingCopies = state.ListRotatedGrants(), slices.DeleteFunc(state.ListGrantsOf(key.DerivePendingKey()), func(grant verifier.Grant) bool {
+			return recorded.CheckBars(recorded.ListRevocationsOf(key), grant.Parent) != nil
+		})
 	}
 	return q, nil
 }

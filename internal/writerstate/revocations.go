@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -12,32 +13,57 @@ const maxListedRevocations = 1000
 
 // describeRevokedKey returns what the request's key, which is zero for the root keys, needs to revoke or reinstate revokedKey.
 func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.PublicKey) *api.RevokedKey {
-	var issuers []uint64
-	canSign := q.key == entry.PublicKey{}
-	for i := range q.held {
-		if q.held[i].IsLive(q.timestamp) {
-			issuers = append(issuers, q.held[i].Position)
-			canSign = canSign || q.held[i].CanDelegate() || q.key == revokedKey
-		}
-	}
-	if q.key == (entry.PublicKey{}) {
-		issuers = append(issuers, entry.RootGrant)
-	}
+	canSign := q.key == entry.PublicKey{} || slices.ContainsFunc(q.held, func(grant verifier.Grant) bool {
+		return grant.IsLive(q.timestamp) && (grant.CanDelegate() || q.key == revokedKey)
+	})
 	targets := state.ListRevocationTargets(&entry.RevokeKey{PublicKey: revokedKey, Signer: q.key}, q.timestamp)
 	described := &api.RevokedKey{CanSign: canSign, TargetCount: uint64(len(targets))}
 	for _, formerKey := range state.ListRevocationFormerKeys(revokedKey, q.key, q.timestamp) {
 		described.FormerKeys = append(described.FormerKeys, formerKey[:])
 	}
-	for _, revocation := range state.ListRevocationsOf(revokedKey) {
-		for _, issuer := range issuers {
-			if isCovered, isReinstated := state.GetCoverage(revocation, issuer); isCovered {
-				described.Revocations = append(described.Revocations, &api.KeyRevocation{Entry: revocation.Data, IsReinstated: isReinstated})
-				break
-			}
+	described.Revocations = listCoveringRevocations(state, state.ListRevocationsOf(revokedKey), q.listIssuers(), false)
+	return described
+}
+
+// AddPooledRevocations completes the description of the request's revoked key with the result of listPooled, the revocations
+// of a key in all shards. state is that of NewQuery, unchanged.
+func (q *Query) AddPooledRevocations(state *verifier.Verifier, listPooled func(entry.PublicKey) []*verifier.Revocation) {
+	if q.revokedKey != nil {
+		q.revokedKey.PooledRevocations = listCoveringRevocations(state.GetRevocations(), listPooled(entry.PublicKey(q.request.RevokedKey)), q.listIssuers(), true)
+	}
+}
+
+// listIssuers returns the positions of the live grants of the request's key.
+func (q *Query) listIssuers() (issuers []uint64) {
+	for i := range q.held {
+		if q.held[i].IsLive(q.timestamp) {
+			issuers = append(issuers, q.held[i].Position)
 		}
 	}
-	described.Revocations = described.Revocations[max(len(described.Revocations)-maxListedRevocations, 0):]
-	return described
+	if q.key == (entry.PublicKey{}) {
+		issuers = append(issuers, entry.RootGrant)
+	}
+	return issuers
+}
+
+// listCoveringRevocations describes the last of revocations that bar their key under one of issuers, or have been lifted for it.
+// With isPooled it includes those that only make status report a grant, which a reinstatement must lift too.
+func listCoveringRevocations(state verifier.Revocations, revocations []*verifier.Revocation, issuers []uint64, isPooled bool) (listed []*api.KeyRevocation) {
+	for _, revocation := range revocations {
+		var described *api.KeyRevocation
+		isPartial := revocation.HasReinstaters()
+		for _, issuer := range issuers {
+			coverage := state.GetCoverage(revocation, issuer)
+			isPartial = isPartial || coverage != authority.CoverageBarred
+			if described == nil && coverage != authority.CoverageNone && (isPooled || coverage != authority.CoverageFormerSigner) {
+				described = &api.KeyRevocation{Entry: revocation.Data, IsReinstated: coverage == authority.CoverageReinstated}
+			}
+		}
+		if described != nil {
+			described.IsPartial, listed = isPartial, append(listed, described)
+		}
+	}
+	return listed[max(len(listed)-maxListedRevocations, 0):]
 }
 
 // completeRevokedKey adds the part of the description that needs history, if the replica has it.
@@ -47,7 +73,7 @@ func (q *Query) completeRevokedKey(history History) *api.RevokedKey {
 		return q.revokedKey
 	}
 	tenures, err := history.listTenures(entry.PublicKey(q.request.RevokedKey), q.position)
-	q.revokedKey.HasHeldGrant = len(tenures) > 0
+	q.revokedKey.HasHeldGrant = len(tenures) > 0 || err != nil
 	q.revokedKey.HasNeverDelegated = err == nil && !slices.ContainsFunc(tenures, func(held tenure) bool {
 		issued, err := history.readAssignment(held.grant)
 		return err != nil || issued.permissions.Contains(entry.PermissionGrant)

@@ -17,7 +17,7 @@ lacks. [Formats](../../docs/format.md#revoked-keys) has the verdicts. A shard th
 | Where are former keys kept? | In the state, from a `track_keys` entry on. | Always: that changes the hash of stored checkpoints. As a claim of the forwarding node: one node could then revoke grants. In a new kind of rotation: every reader and program would have to change. |
 | How is a key reinstated? | By its own entry, which needs the revocation in that shard. A late copy is then a duplicate. | A grant that names the digest. Each reader of grants would need a second kind, and each renewal the flag. |
 | What is an issuer's renewal? | A grant with its key, or with its path of subjects. | A set of keys that follows rotations. A stranger could add the operator's key by rotating to it. |
-| Does the registry take them? | Only those that concern its grants. | All. It is public, and every client and proof carries it. |
+| Does the registry take them? | Only those that end or follow one of its grants, or are reinstated there. | All. It is public, and every client and proof carries it. |
 
 The replica that admits an entry puts the missing revocations before it, and the leader submits them by itself. A follower's entry can therefore precede a revocation that only the leader's node knows, by one poll.
 
@@ -48,8 +48,23 @@ that a majority of one shard reports. The ancestor check is unchanged, so a fals
 | Which keys of a sub-broker? | Those that signed their own rotation. | All. A broker could grant a rival's key, rotate that grant to a key that gets revoked, and so end the rival's copies. |
 | Who may list any? | The root keys and operators. | Brokers too. They have no copy below them, and each charge would need 2 KiB more. |
 
-Still open: the only shard with the rotation is down while `revoke` runs, or has pruned the grant; a broker rotated its sub-broker; the key is beyond the 32 issuer keys or the 64 former keys.
+The list is incomplete if the only shard with the rotation is down while `revoke` runs, or has pruned the grant; a broker rotated its sub-broker; the key is beyond the 32 issuer keys or the 64 former keys.
 A `revoke` that reaches every shard ends those copies from the history.
+Otherwise each replica with live copies finds them in the other shards' histories, and reports them. No node ends them, since one node could then revoke grants.
+
+## Shards that cannot accept a revocation
+
+A shard accepts a revocation only from a key that is current there. A new shard, or one that missed a rotation, may never be able to.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does it know the revocation's scope? | Nodes pass on the subject paths that a saving shard recorded. | A list in the signed entry: a new format, which stored revocations lack. |
+| What does it do? | It refuses new grants, and reports live ones. | Refusing entries under live grants. A stolen key that was replaced in this shard could then stop them from another. |
+| Does a former key of an issuer bar? | No, it is only reported. | Any broker can make a retired operator key a valid signer, which could then bar every key. |
+| How is it reinstated? | By a substitute for that one shard, whose nonce names it. | Any reinstated revocation of the key: shards have no common order, so an old one hid a new one. A verdict that reinstates an unknown digest: the replay of stored logs would change. |
+| Do nodes pass on reinstatements? | No. | One for `nl/rtm` would lift the bar elsewhere, and a shard that was down would keep the old grant. |
+
+A faulty node can invent paths, and so cause refusals and reports, but it ends no grant and adds no authority.
 
 ## Room for revoked keys
 

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,20 +106,56 @@ func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnotherShard(t *t
 	f.requireGrantCounts("nl/rtm", map[string]int{"second-scanner": 0, "third-scanner": 0})
 }
 
-func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnUnreachableShard(t *testing.T) {
+// waitForLiveCopyReport waits until status fails and names the live grant of name in shard.
+func (f *fixture) waitForLiveCopyReport(name string, shard entry.ShardName) {
+	f.t.Helper()
+	grants := testutil.Must(f.Client.ListGrants(harness.NewContext(f.t), shard, f.getSigner(name).GetPublicKey()))
+	if len(grants) != 1 {
+		f.t.Fatalf("%s has %d grants in %s, expected 1", name, len(grants), shard)
+	}
+	harness.WaitUntil(f.t, "status reports the live copy of "+name, func() bool {
+		result := f.Run("", "status", "--check")
+		if result.ExitCode == 0 {
+			f.t.Fatalf("status passes although the flattened copy of %s is live", name)
+		}
+		return strings.Contains(result.Stdout, fmt.Sprintf("grants [%d] of %s are", grants[0].Position, shard))
+	})
+}
+
+func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t *testing.T) {
 	f, spare := startFixtureBeforeUpgrade(t)
-	f.rotateFlattenedBrokers("nl/rtm", "nl", "first")
+	f.rotateFlattenedBrokers("nl/rtm", "nl", "first", "second")
 	f.revokeDuringOutage(spare, "first-successor")
 	f.waitUntilRevoked("first-scanner", "nl/rtm")
-	f.MustRun("", "status", "--wait")
-	var err error
-	if len(testutil.Must(f.Client.ListGrants(harness.NewContext(t), "nl", f.getSigner("first-scanner").GetPublicKey()))) > 0 {
-		err = errors.New("the flattened copy is live")
-	}
-	testutil.ExpectFailure(t, "the flattened copy is live", err)
+	f.waitForLiveCopyReport("first-scanner", "nl")
+
+	// The checkpoint prunes the rotation, and the restart discards the result of the comparison.
+	f.MustRun("", "checkpoint", "nl/rtm")
+	host := f.GetNode(testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl")).ListReplicaNodes("nl")[0].Name)
+	host.Stop()
+	f.MustStart(host)
+	f.waitForLiveCopyReport("first-scanner", "nl")
 
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("first-successor"))
-	f.requireGrantCounts("nl", map[string]int{"first-scanner": 0})
+	f.requireGrantCounts("nl", map[string]int{"first-scanner": 0, "second-scanner": 1})
+	f.MustRun("", "status", "--wait")
+}
+
+func TestStatusReportsTheFlattenedCopyOfASubBrokerThatItsBrokerRotated(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.issueGrant("admin", "nl", "broker", "append,read,grant", "--depth", "2")
+	f.issueGrant("broker", "nl", "terminal", "append,read,grant")
+	f.issueGrant("terminal", "nl", "scanner", "append")
+	f.issueGrant("admin", "nl/rtm", "scanner", "append")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.runAs("broker", "rotate", "nl", "--public-key", f.getKey("terminal"), "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+
+	f.revokeDuringOutage(spare, "successor")
+	harness.WaitUntil(t, "status names a live copy", func() bool { return strings.Contains(f.Run("", "status").Stdout, "are live flattened copies") })
+	f.waitForLiveCopyReport("scanner", "nl/rtm")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("successor"))
+	f.requireGrantCounts("nl/rtm", map[string]int{"scanner": 0})
+	f.MustRun("", "status", "--wait")
 }
 
 func TestForwardedRevocationEndsGrantsThatWereRotatedOrFlattenedBeforeTheUpgrade(t *testing.T) {

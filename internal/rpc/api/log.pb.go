@@ -1168,16 +1168,18 @@ type RevokedKey struct {
 	CanSign bool `protobuf:"varint,1,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
 	// The number of live grants that it would end, without their descendants.
 	TargetCount uint64 `protobuf:"varint,2,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
-	// Whether the key has ever held a grant in the shard.
+	// Whether the key has ever held a grant in the shard. It is true on a replica without the history.
 	HasHeldGrant bool `protobuf:"varint,3,opt,name=has_held_grant,json=hasHeldGrant,proto3" json:"has_held_grant,omitempty"`
 	// The last 1,000 revocations of the key that apply to the grants that public_key issues.
 	Revocations []*KeyRevocation `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	// Whether it has never held one with the grant permission. Both are false on a replica without the history.
+	// Whether it has never held one with the grant permission. It is false on a replica without the history.
 	HasNeverDelegated bool `protobuf:"varint,5,opt,name=has_never_delegated,json=hasNeverDelegated,proto3" json:"has_never_delegated,omitempty"`
 	// The former keys that a revocation for the country lists, to end flattened copies in other shards.
-	FormerKeys    [][]byte `protobuf:"bytes,120,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerKeys [][]byte `protobuf:"bytes,120,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// The last 1,000 revocations that apply to those grants only by what this node knows of other shards. Replicas may differ.
+	PooledRevocations []*KeyRevocation `protobuf:"bytes,121,rep,name=pooled_revocations,json=pooledRevocations,proto3" json:"pooled_revocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RevokedKey) Reset() {
@@ -1252,12 +1254,21 @@ func (x *RevokedKey) GetFormerKeys() [][]byte {
 	return nil
 }
 
+func (x *RevokedKey) GetPooledRevocations() []*KeyRevocation {
+	if x != nil {
+		return x.PooledRevocations
+	}
+	return nil
+}
+
 type KeyRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed revoke_key entry.
 	Entry []byte `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Whether public_key or one of its issuers has lifted it.
-	IsReinstated  bool `protobuf:"varint,2,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	IsReinstated bool `protobuf:"varint,2,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	// Whether it leaves some issuer at or below public_key free to grant the key.
+	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1313,13 @@ func (x *KeyRevocation) GetEntry() []byte {
 func (x *KeyRevocation) GetIsReinstated() bool {
 	if x != nil {
 		return x.IsReinstated
+	}
+	return false
+}
+
+func (x *KeyRevocation) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -3505,7 +3523,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
 	"revokedKey\x12+\n" +
 	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
-	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xff\x01\n" +
+	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xca\x02\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
@@ -3514,10 +3532,13 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevocations\x18\x04 \x03(\v2\x1a.chainlog.v1.KeyRevocationR\vrevocations\x12.\n" +
 	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\x12\x1f\n" +
 	"\vformer_keys\x18x \x03(\fR\n" +
-	"formerKeys\"J\n" +
+	"formerKeys\x12I\n" +
+	"\x12pooled_revocations\x18y \x03(\v2\x1a.chainlog.v1.KeyRevocationR\x11pooledRevocations\"i\n" +
 	"\rKeyRevocation\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
-	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +
+	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"_\n" +
 	"\x0fUnacceptedGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -3781,42 +3802,43 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	16, // 13: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
 	13, // 14: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
 	14, // 15: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
-	19, // 16: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	28, // 17: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	31, // 18: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 19: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 20: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 21: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 22: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 23: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	20, // 24: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	22, // 25: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	24, // 26: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	26, // 27: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	29, // 28: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	32, // 29: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	34, // 30: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	36, // 31: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	38, // 32: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	40, // 33: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 34: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 35: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	12, // 36: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	21, // 37: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	23, // 38: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	25, // 39: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	27, // 40: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	30, // 41: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	33, // 42: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	35, // 43: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	37, // 44: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	39, // 45: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	41, // 46: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 16: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
+	19, // 17: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	28, // 18: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	31, // 19: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 20: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 21: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 22: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 23: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 24: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	20, // 25: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	22, // 26: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	24, // 27: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	26, // 28: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	29, // 29: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	32, // 30: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	34, // 31: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	36, // 32: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	38, // 33: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	40, // 34: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 35: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 36: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	12, // 37: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	21, // 38: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	23, // 39: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	25, // 40: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	27, // 41: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	30, // 42: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	33, // 43: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	35, // 44: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	37, // 45: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	39, // 46: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	41, // 47: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }

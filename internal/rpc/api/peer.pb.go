@@ -940,7 +940,9 @@ type ListRevocationsResponse struct {
 	// Signed revoke_key entries.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The request for those that follow.
-	Next          *ListRevocationsRequest `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next *ListRevocationsRequest `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// For each of entries, the concatenated subject paths of its signer in a shard that saved it.
+	SignerPaths   [][]byte `protobuf:"bytes,3,rep,name=signer_paths,json=signerPaths,proto3" json:"signer_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +987,13 @@ func (x *ListRevocationsResponse) GetEntries() [][]byte {
 func (x *ListRevocationsResponse) GetNext() *ListRevocationsRequest {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *ListRevocationsResponse) GetSignerPaths() [][]byte {
+	if x != nil {
+		return x.SignerPaths
 	}
 	return nil
 }
@@ -1247,10 +1256,11 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"I\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"l\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
 	"\x17ListRevocationsResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x127\n" +
-	"\x04next\x18\x02 \x01(\v2#.chainlog.v1.ListRevocationsRequestR\x04next\",\n" +
+	"\x04next\x18\x02 \x01(\v2#.chainlog.v1.ListRevocationsRequestR\x04next\x12!\n" +
+	"\fsigner_paths\x18\x03 \x03(\fR\vsignerPaths\",\n" +
 	"\x14ListSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\"@\n" +
 	"\x15ListSnapshotsResponse\x12'\n" +

@@ -31,7 +31,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = outcomeRejected, append(failed, pending)
 			} else if result.Err = checkCondition(pending.condition, &result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
-			} else if result.Err = state.CheckAuthority(result.Prepared, max(timestamp, state.GetTimestamp())); result.Err != nil {
+			} else if result.Err = q.checkAuthority(state, result.Prepared, timestamp); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 				if result.Err.Code == entry.CodeSequenceUsed {
 					pending.outcome = outcomeRejected
@@ -47,6 +47,15 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 	})
 	finishAttempts(failed)
 	return q.observeConditions(q.observeErasureConditions(valid))
+}
+
+// checkAuthority judges prepared by state and by the revocations of other shards, at timestamp or else at the log's time.
+func (q *Queue) checkAuthority(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
+	timestamp = max(timestamp, state.GetTimestamp())
+	if err := state.CheckAuthority(prepared, timestamp); err != nil {
+		return err
+	}
+	return q.shard.CheckPooledRevocations(state, prepared, timestamp)
 }
 
 // checkAuthorityFields refuses a grant whose types restrict too little, and a revocation for another cluster's country.
@@ -88,7 +97,7 @@ func (q *Queue) confirmRejections(attempts []*attempt) {
 	q.shard.UseVerifier(func(state *verifier.Verifier) {
 		for i, rejected := range unconfirmed {
 			wasExpired := rejected.result.Err.Code == entry.CodeGrantExpired
-			rejected.outcome, rejected.result.Err = outcomeRejected, state.CheckAuthority(rejected.result.Prepared, max(timestamp, state.GetTimestamp()))
+			rejected.outcome, rejected.result.Err = outcomeRejected, q.checkAuthority(state, rejected.result.Prepared, timestamp)
 			if rejected.result.Err == nil && wasExpired {
 				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED, staleness.NewDisputedExpiryError(q.name))
 			} else if rejected.result.Err == nil {

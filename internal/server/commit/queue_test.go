@@ -73,6 +73,10 @@ func (*fakeShard) CheckNodeSupport(context.Context, []entry.Node, entry.FeatureL
 	return nil
 }
 
+func (*fakeShard) CheckPooledRevocations(*verifier.Verifier, *verifier.Prepared, int64) *entry.Error {
+	return nil
+}
+
 func (*fakeShard) GetRegistryID() entry.Hash { return entry.Hash{} }
 
 func (*fakeShard) GetLatestTime() int64 { return time.Now().UnixMicro() }

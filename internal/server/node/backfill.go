@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -22,17 +23,44 @@ func (n *Node) buildBackfill(ctx context.Context, shard entry.ShardName) ([][]by
 		return nil, nil
 	}
 	var originals []keyhistory.Original
+	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) {
+		originals = append(originals, sourceHistory.ListOriginals(sourceState, true)...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return history.BuildIssuerKeys(state, originals), nil
+}
+
+// findMissedCopies implements shard.Environment.FindMissedCopies.
+func (n *Node) findMissedCopies(ctx context.Context, shard entry.ShardName, revocations []*verifier.Revocation) (map[uint64]entry.PublicKey, error) {
+	state, history, err := n.fetchKeyHistory(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	if !state.GetRevocations().HasFinalBackfill() {
+		return nil, entry.Errorf(entry.CodeNotReady, "no signed head of shard %s covers its final backfill yet", shard)
+	}
+	missed := map[uint64]entry.PublicKey{}
+	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) {
+		maps.Copy(missed, history.FindMissedCopies(state, sourceState, sourceHistory, revocations))
+	})
+	return missed, err
+}
+
+// visitSourceShards calls visit for each other shard that can have the original of a flattened copy in shard.
+func (n *Node) visitSourceShards(ctx context.Context, shard entry.ShardName, visit func(*verifier.Verifier, keyhistory.History)) error {
 	for _, source := range keyhistory.ListSourceShards(n.env.GetRegistry()) {
 		if source == shard || shard.IsRegistry() {
 			continue
 		}
-		sourceState, sourceHistory, err := n.fetchKeyHistory(ctx, source)
+		state, history, err := n.fetchKeyHistory(ctx, source)
 		if err != nil {
-			return nil, fmt.Errorf("read the grants of shard %s: %w", source, err)
+			return fmt.Errorf("read the grants of shard %s: %w", source, err)
 		}
-		originals = append(originals, sourceHistory.ListOriginals(sourceState, true)...)
+		visit(state, history)
 	}
-	return history.BuildIssuerKeys(state, originals), nil
+	return nil
 }
 
 func (n *Node) fetchKeyHistory(ctx context.Context, shard entry.ShardName) (*verifier.Verifier, keyhistory.History, error) {

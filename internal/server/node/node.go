@@ -404,7 +404,7 @@ func (n *Node) completeEnvironment() {
 		return transport.NewPeerClient(n.credentials.getHTTPClient(target, true), target.GetURL())
 	}
 	env.AuthenticateNode, env.CompactCopies, env.FetchInheritance = n.authenticateNode, n.compactCopies, n.fetchInheritance
-	env.BuildBackfill = n.buildBackfill
+	env.BuildBackfill, env.FindMissedCopies = n.buildBackfill, n.findMissedCopies
 	env.MaxLeaderStreams = cmp.Or(n.config.MaxLeaderStreams, defaultMaxLeaderStreams)
 	env.ObserveStages = n.metrics.observeStages
 	n.checkDisk()

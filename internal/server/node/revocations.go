@@ -74,7 +74,7 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 			wait.Sleep(ctx, revocationRetryInterval)
 			continue
 		}
-		n.env.Revocations.AddEntries(response.GetEntries()...)
+		n.env.Revocations.AddPage(response)
 		request = &api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}
 	}
 }

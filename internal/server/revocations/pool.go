@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -37,30 +38,56 @@ type Pool struct {
 	hasOverflowed atomic.Bool
 
 	mutex       sync.Mutex
-	revocations []*verifier.Prepared
+	revocations []*pooledRevocation
+	byKey       map[entry.PublicKey][]*verifier.Revocation
 	isKnown     map[entry.Hash]bool
 	byteCount   int
 }
 
-// NewPool returns the empty pool of the country with registryID.
-func NewPool(registryID entry.Hash) *Pool {
-	return &Pool{RegistryID: registryID, id: rand.Uint64(), isKnown: map[entry.Hash]bool{}}
+// pooledRevocation occurs once in a Pool for each distinct list of subject paths that shards have recorded for its signer.
+type pooledRevocation struct {
+	verifier.Revocation
+	prepared *verifier.Prepared
 }
 
-// AddEntries adds those of encodings that are correctly signed revocations for the country. Whether a signer has
-// authority is for each shard to decide.
-func (p *Pool) AddEntries(encodings ...[]byte) {
-	for _, data := range encodings {
-		p.addEntry(data)
+// NewPool returns the empty pool of the country with registryID.
+func NewPool(registryID entry.Hash) *Pool {
+	return &Pool{RegistryID: registryID, id: rand.Uint64(), isKnown: map[entry.Hash]bool{}, byKey: map[entry.PublicKey][]*verifier.Revocation{}}
+}
+
+// AddRecorded adds the result of Tracker.TakeRecorded.
+func (p *Pool) AddRecorded(recorded []*verifier.Revocation) {
+	for _, revocation := range recorded {
+		p.addEntry(revocation.Data, encodePaths(revocation.SignerPaths))
 	}
 }
 
-func (p *Pool) addEntry(data []byte) {
+// AddPage adds the result of another node's ListPage.
+func (p *Pool) AddPage(page *api.ListRevocationsResponse) {
+	for index, data := range page.GetEntries() {
+		var encodedPaths []byte
+		if index < len(page.GetSignerPaths()) {
+			encodedPaths = page.GetSignerPaths()[index]
+		}
+		p.addEntry(data, encodedPaths)
+	}
+}
+
+func encodePaths(paths []entry.Hash) (encoded []byte) {
+	for _, path := range paths {
+		encoded = append(encoded, path[:]...)
+	}
+	return encoded
+}
+
+// addEntry ignores data unless it is a correctly signed revocation for the country. Whether its signer has authority
+// is for each shard to decide.
+func (p *Pool) addEntry(data, encodedPaths []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A digest would let a copy with too few root signatures displace the valid one.
-	hash := sha256.Sum256(data)
-	if p.isKnown[hash] {
+	hash := sha256.Sum256(slices.Concat(data, encodedPaths))
+	if p.isKnown[hash] || len(encodedPaths)%len(entry.Hash{}) != 0 {
 		return
 	}
 	if p.byteCount >= maxPoolBytes {
@@ -70,15 +97,28 @@ func (p *Pool) addEntry(data []byte) {
 		return
 	}
 	prepared := &verifier.Prepare(entry.Hash{}, [][]byte{bytes.Clone(data)})[0]
-	if revocation := prepared.Entry.RevokeKey; prepared.Err != nil || revocation == nil || revocation.Country == "" || revocation.ScopeID != p.RegistryID {
+	fields := prepared.Entry.RevokeKey
+	if prepared.Err != nil || fields == nil || fields.Country == "" || fields.ScopeID != p.RegistryID {
 		return
 	}
-	p.revocations, p.isKnown[hash], p.byteCount = append(p.revocations, prepared), true, p.byteCount+len(data)
+	added := &pooledRevocation{verifier.Revocation{RevokeKey: *fields, Digest: prepared.Digest, Data: prepared.Data}, prepared}
+	for path := range slices.Chunk(encodedPaths, len(entry.Hash{})) {
+		added.SignerPaths = append(added.SignerPaths, entry.Hash(path))
+	}
+	p.revocations, p.byKey[fields.PublicKey] = append(p.revocations, added), append(p.byKey[fields.PublicKey], &added.Revocation)
+	p.isKnown[hash], p.isKnown[sha256.Sum256(data)], p.byteCount = true, true, p.byteCount+len(data)+len(encodedPaths)
 	p.size.Add(1)
 	p.Growth.Fire()
 }
 
-func (p *Pool) listFrom(offset uint64) []*verifier.Prepared {
+// ListRevocationsOf returns the revocations of key, oldest first. The result is read-only.
+func (p *Pool) ListRevocationsOf(key entry.PublicKey) []*verifier.Revocation {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.byKey[key]
+}
+
+func (p *Pool) listFrom(offset uint64) []*pooledRevocation {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.revocations[min(offset, uint64(len(p.revocations))):]
@@ -92,8 +132,8 @@ func (p *Pool) ListPage(ctx context.Context, request *api.ListRevocationsRequest
 	}
 	p.Growth.WaitUntil(ctx, func() bool { return uint64(p.size.Load()) > response.Next.Offset })
 	unseen := p.listFrom(response.Next.Offset)
-	for _, prepared := range unseen[:min(len(unseen), maxBatchSize)] {
-		response.Entries = append(response.Entries, prepared.Data)
+	for _, revocation := range unseen[:min(len(unseen), maxBatchSize)] {
+		response.Entries, response.SignerPaths = append(response.Entries, revocation.Data), append(response.SignerPaths, encodePaths(revocation.SignerPaths))
 		response.Next.Offset++
 	}
 	return response

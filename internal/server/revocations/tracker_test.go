@@ -3,6 +3,7 @@ package revocations
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func requireEntries(t *testing.T, actual [][]byte, expected ...*entry.Entry) {
@@ -20,6 +22,10 @@ func requireEntries(t *testing.T, actual [][]byte, expected ...*entry.Entry) {
 	}
 }
 
+func addEntries(pool *Pool, encodings ...[]byte) {
+	pool.AddPage(&api.ListRevocationsResponse{Entries: encodings})
+}
+
 func TestPoolKeepsEachRevocationOfItsCountryOnce(t *testing.T) {
 	log := logtest.NewCountry(t, "nl").CreateShard("nl")
 	key := logtest.NewSigner("stolen").GetPublicKey()
@@ -27,14 +33,14 @@ func TestPoolKeepsEachRevocationOfItsCountryOnce(t *testing.T) {
 	altered.RevokeKey.Nonce[15]++
 	foreign := logtest.NewCountry(t, "nl", "other.invalid:7400").Registry.Admin.SignRevocation(key)
 	pool, restarted := NewPool(log.Country.Registry.ID), NewPool(log.Country.Registry.ID)
-	pool.AddEntries(nil, altered.Encode(), foreign.Encode(), log.GetRecord(1).Data, valid.Encode(), valid.Encode())
+	addEntries(pool, nil, altered.Encode(), foreign.Encode(), log.GetRecord(1).Data, valid.Encode(), valid.Encode())
 	page := pool.ListPage(t.Context(), &api.ListRevocationsRequest{})
 	requireEntries(t, page.Entries, valid)
 
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	requireEntries(t, pool.ListPage(canceled, page.Next).Entries)
-	restarted.AddEntries(page.Entries...)
+	restarted.AddPage(page)
 	requireEntries(t, restarted.ListPage(canceled, page.Next).Entries, valid)
 }
 
@@ -47,36 +53,46 @@ func TestTrackerListsWhatAShardLacksAndWouldAccept(t *testing.T) {
 		source.AppendData(signed.Encode())
 	}
 	tracker := NewTracker(pool)
-	requireEntries(t, tracker.ListMissing(lagging.CopyVerifier(), 0, nil))
-	if pool.AddEntries(NewTracker(pool).TakeRecorded(source.CopyVerifier())...); tracker.IsSettled() {
+	requireEntries(t, tracker.ListMissing(lagging.CopyVerifier(), 0))
+	if pool.AddRecorded(NewTracker(pool).TakeRecorded(source.CopyVerifier())); tracker.IsSettled() {
 		t.Fatal("the tracker is settled after the pool has grown")
 	}
-	requireEntries(t, tracker.ListMissing(lagging.CopyVerifier(), 0, nil), ending, barring)
+	requireEntries(t, tracker.ListMissing(lagging.CopyVerifier(), 0), ending, barring)
 	lagging.AppendData(ending.Encode())
 	lagging.AppendData(barring.Encode())
-	if requireEntries(t, tracker.ListMissing(lagging.CopyVerifier(), 0, nil)); !tracker.IsSettled() {
+	if requireEntries(t, tracker.ListMissing(lagging.CopyVerifier(), 0)); !tracker.IsSettled() {
 		t.Fatal("the tracker is not settled, although nothing is missing")
 	}
 
-	requireEntries(t, NewTracker(pool).ListMissing(country.Registry.CopyVerifier(), 0, nil))
-	requireEntries(t, NewTracker(pool).ListMissing(country.Registry.CopyVerifier(), 0, map[entry.PublicKey]bool{absentKey: true}), barring)
+	requireEntries(t, NewTracker(pool).ListMissing(country.Registry.CopyVerifier(), 0))
+	issued := country.Registry.Admin.Sign(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: absentKey, Subject: "absent", Permissions: entry.PermissionConfigure}})
+	testutil.RequireCode(t, pool.CheckAdmission(country.Registry.CopyVerifier(), &verifier.Prepare(country.Registry.ID, [][]byte{issued})[0], 0), entry.CodeKeyRevoked)
 }
 
 func TestTrackerReportsASignerThatWasReplacedBeforeItsRevocationArrived(t *testing.T) {
 	log := logtest.NewCountry(t, "nl").CreateShard("nl")
 	scanner, pool := log.AddWriter("scanner", entry.PermissionAppend), NewPool(log.Country.Registry.ID)
-	pool.AddEntries(log.Admin.SignRevocation(scanner.GetPublicKey()).Encode())
+	missed := log.Admin.SignRevocation(scanner.GetPublicKey())
+	addEntries(pool, missed.Encode())
 	log.TrackKeys()
 	log.Admin.Rotate(log.Admin, logtest.NewSigner("successor"))
 	tracker := NewTracker(pool)
-	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckConvergence(0) == nil {
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0)); tracker.CheckConvergence(0) == nil {
 		t.Fatal("the revoked key is live, and the tracker reports nothing")
 	}
 	repeated := log.Admin.SignRevocation(scanner.GetPublicKey())
 	log.AppendData(repeated.Encode())
 	log.Admin.Reinstate(repeated)
 	log.AddWriter("scanner", entry.PermissionAppend)
-	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0)); tracker.CheckConvergence(0) == nil {
+		t.Fatal("the reinstatement of another revocation hides the missing one")
+	}
+	repeated.RevokeKey.Nonce, repeated.Signatures = entry.GetSubstituteNonce(missed.ComputeDigest(entry.Hash{})), nil
+	repeated.Sign(entry.Hash{}, log.Admin.Signers[0])
+	log.AppendData(repeated.Encode())
+	log.Admin.Reinstate(repeated)
+	log.AddWriter("scanner", entry.PermissionAppend)
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0))
 	testutil.RequireNoError(t, tracker.CheckConvergence(0))
 }
 
@@ -84,19 +100,19 @@ func TestTrackerReportsAReplacedSignerThatHoldsAnotherGrant(t *testing.T) {
 	log := logtest.NewCountry(t, "nl").CreateShard("nl")
 	stolen, pool := log.Admin.Delegate(entry.Grant{Subject: "stolen", Permissions: entry.PermissionGrant, Depth: 2}), NewPool(log.Country.Registry.ID)
 	revocation := log.Admin.SignRevocation(stolen.GetPublicKey())
-	pool.AddEntries(revocation.Encode())
+	addEntries(pool, revocation.Encode())
 	stolen.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: log.Admin.GetPublicKey(), Subject: "other", Permissions: entry.PermissionGrant, Depth: 1}})
 	log.TrackKeys()
 	log.Admin.Rotate(log.Admin, logtest.NewSigner("successor"))
 	tracker := NewTracker(pool)
-	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil), revocation)
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0), revocation)
 	log.AppendData(revocation.Encode())
 	stolen.Append(entry.Entry{Kind: entry.KindEvents})
-	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckConvergence(0) == nil {
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0)); tracker.CheckConvergence(0) == nil {
 		t.Fatal("the revoked key is live, and the tracker reports nothing")
 	}
 	log.AppendData(log.Admin.SignRevocation(stolen.GetPublicKey()).Encode())
-	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0))
 	testutil.RequireNoError(t, tracker.CheckConvergence(0))
 }
 
@@ -104,9 +120,9 @@ func TestTrackerReportsARevocationForWhichThePoolHasNoRoom(t *testing.T) {
 	log := logtest.NewCountry(t, "nl").CreateShard("nl")
 	pool := NewPool(log.Country.Registry.ID)
 	pool.byteCount = maxPoolBytes
-	pool.AddEntries(log.Admin.SignRevocation(logtest.NewSigner("stolen").GetPublicKey()).Encode())
+	addEntries(pool, log.Admin.SignRevocation(logtest.NewSigner("stolen").GetPublicKey()).Encode())
 	tracker := NewTracker(pool)
-	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil)); tracker.CheckConvergence(0) == nil {
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0)); tracker.CheckConvergence(0) == nil {
 		t.Fatal("the pool dropped a revocation, and the tracker reports nothing")
 	}
 }
@@ -117,13 +133,13 @@ func TestTrackerReportsNothingIfASignerRevokesItsOwnFormerKey(t *testing.T) {
 		pool, formerKey := NewPool(country.Registry.ID), log.Admin.GetPublicKey()
 		log.TrackKeys()
 		log.Admin.Rotate(log.Admin, logtest.NewSigner("second"))
-		pool.AddEntries(log.Admin.SignRevocation(formerKey).Encode())
-		for _, data := range NewTracker(pool).ListMissing(log.CopyVerifier(), 0, nil) {
+		addEntries(pool, log.Admin.SignRevocation(formerKey).Encode())
+		for _, data := range NewTracker(pool).ListMissing(log.CopyVerifier(), 0) {
 			log.AppendData(data)
 		}
 		for _, successor := range []string{"third", "fourth"} {
 			tracker := NewTracker(pool)
-			requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+			requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0))
 			testutil.RequireNoError(t, tracker.CheckConvergence(0))
 			log.Admin.Rotate(log.Admin, logtest.NewSigner(successor))
 		}
@@ -135,11 +151,11 @@ func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
 	stolen, pool := log.AddWriter("stolen", entry.PermissionAppend), NewPool(log.Country.Registry.ID)
 	revocation := log.Admin.SignRevocation(stolen.GetPublicKey())
 	stolen.Rotate(stolen, logtest.NewSigner("thief"))
-	pool.AddEntries(revocation.Encode())
+	addEntries(pool, revocation.Encode())
 	tracker := NewTracker(pool)
-	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil), revocation)
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0), revocation)
 	log.AppendData(revocation.Encode())
-	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0, nil))
+	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0))
 	if !NeedsBackfill(log.CopyVerifier()) {
 		t.Fatal("the rotated grant is live, and nothing is reported")
 	}
@@ -155,5 +171,38 @@ func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
 	}
 	if NeedsBackfill(log.CopyVerifier()) {
 		t.Fatal("NeedsBackfill is true after the final backfill")
+	}
+}
+
+func TestNoEntryPrecedesARevocationThatEndsALiveGrant(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	pool := NewPool(log.Country.Registry.ID)
+	for index := range maxBatchSize + 1 {
+		addEntries(pool, log.Admin.SignRevocation(log.AddWriter(fmt.Sprint("scanner ", index), entry.PermissionAppend).GetPublicKey()).Encode())
+	}
+	tracker := NewTracker(pool)
+	_, err := tracker.ListPrerequisites(log.CopyVerifier(), 0)
+	testutil.RequireCode(t, err, entry.CodeNotReady)
+
+	log.AppendData(tracker.ListMissing(log.CopyVerifier(), 0)[0])
+	if encodings, err := tracker.ListPrerequisites(log.CopyVerifier(), 0); err != nil || len(encodings) != maxBatchSize {
+		t.Fatalf("got %d revocations and the error %v, expected all %d", len(encodings), err, maxBatchSize)
+	}
+	// A further batch would propose those in flight again.
+	_, err = tracker.ListPrerequisites(log.CopyVerifier(), 0)
+	testutil.RequireCode(t, err, entry.CodeNotReady)
+}
+
+func TestSelfRevocationDoesNotHideAGrantThatItsKeyRotatedAway(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	log.TrackKeys()
+	kept, stolen, pool := log.AddWriter("scanner", entry.PermissionAppend), log.AddWriter("scanner", entry.PermissionAppend), NewPool(log.Country.Registry.ID)
+	stolen.Rotate(stolen, logtest.NewSigner("thief"))
+	log.AppendData(kept.SignRevocation(kept.GetPublicKey()).Encode())
+	addEntries(pool, log.Admin.SignRevocation(kept.GetPublicKey()).Encode())
+	log.Admin.Rotate(log.Admin, logtest.NewSigner("successor"))
+	tracker := NewTracker(pool)
+	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0)); tracker.findMissedGrants(0)[stolen.Grant] != kept.GetPublicKey() {
+		t.Fatalf("grant %d of the thief is live, and the tracker reports %v", stolen.Grant, tracker.CheckConvergence(0))
 	}
 }

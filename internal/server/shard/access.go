@@ -147,6 +147,9 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	}
 	s.verifierMutex.Lock()
 	query, err := writerstate.NewQuery(s.applier.GetVerifier(), key, request)
+	if err == nil {
+		query.AddPooledRevocations(s.applier.GetVerifier(), s.env.Revocations.ListRevocationsOf)
+	}
 	s.verifierMutex.Unlock()
 	if err != nil {
 		return nil, err

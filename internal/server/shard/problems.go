@@ -31,7 +31,7 @@ var remedies = map[string]string{
 	problemNoUsableSnapshot:  "run two attesters of the view, check their logs, and run `chainlog checkpoint`; to retire a view, revoke its attesters",
 	problemImportFailed:      "restore the majority of the country's shard; the port retries by itself. If that shard refused the split, run `chainlog shard create` again",
 	problemCorruptData:       "start the shard's other replicas so that this one can repair itself, and check this node's disk",
-	problemRevocationMissing: "restore the shard's majority, and it appends them by itself; if their signer was replaced, run `chainlog revoke` again with a current issuer's key",
+	problemRevocationMissing: "restore the shard's majority, and it appends them by itself; end each listed grant with `chainlog revoke SHARD --grant POSITION`, signed by a current issuer",
 }
 
 // problemSet keeps the error that each background task last met. It is safe for concurrent use.

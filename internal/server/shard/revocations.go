@@ -33,26 +33,26 @@ func (s *Runner) getExpiryTime() int64 {
 }
 
 // prependKeyEntries puts the revocations that the shard lacks before submissions, and track_keys before a shard's first rotation.
+// If those revocations are too many, it refuses the submissions.
 func (s *Runner) prependKeyEntries(submissions []replica.Submission) []replica.Submission {
-	recipients, hasRotation := map[entry.PublicKey]bool{}, false
-	for _, submission := range submissions {
-		switch submitted := &submission.Prepared.Entry; {
-		case submitted.Kind == entry.KindGrant:
-			recipients[submitted.NewGrant.PublicKey] = true
-		case submitted.Kind == entry.KindRotate && submitted.Rotate.Grant != entry.RootGrant:
-			recipients[submitted.Rotate.PublicKey], hasRotation = true, true
-		}
-	}
-	if len(recipients) == 0 && s.revocations.IsSettled() || !s.hasKeyEntries() {
+	hasRotation := slices.ContainsFunc(submissions, func(submission replica.Submission) bool {
+		submitted := &submission.Prepared.Entry
+		return submitted.Kind == entry.KindRotate && submitted.Rotate.Grant != entry.RootGrant
+	})
+	if len(submissions) == 0 || !hasRotation && s.revocations.IsSettled() || !s.hasKeyEntries() {
 		return submissions
 	}
 	s.verifierMutex.Lock()
 	state := s.applier.GetVerifier()
-	encodings := s.revocations.ListMissing(state, s.getExpiryTime(), recipients)
+	encodings, err := s.revocations.ListPrerequisites(state, s.getExpiryTime())
 	if hasRotation && !state.GetRevocations().IsTrackingKeys() {
 		encodings = append(encodings, (&entry.Entry{Kind: entry.KindTrackKeys}).Encode())
 	}
 	s.verifierMutex.Unlock()
+	if err != nil {
+		s.failSubmissions(submissions, err)
+		return nil
+	}
 	return slices.Concat(s.prepareUnanswered(encodings), submissions)
 }
 
@@ -74,10 +74,11 @@ func (s *Runner) runRevocationExchange(ctx context.Context) {
 		hasPoolGrown := s.env.Revocations.Growth.GetChannel()
 		s.verifierMutex.Lock()
 		state, timestamp := s.applier.GetVerifier(), s.getExpiryTime()
-		recorded, missing := s.revocations.TakeRecorded(state), s.revocations.ListMissing(state, timestamp, nil)
+		recorded, missing := s.revocations.TakeRecorded(state), s.revocations.ListMissing(state, timestamp)
 		problem := s.revocations.CheckConvergence(timestamp)
+		s.updateCopyProblem()
 		s.verifierMutex.Unlock()
-		s.env.Revocations.AddEntries(recorded...)
+		s.env.Revocations.AddRecorded(recorded)
 		if len(missing) > 0 {
 			s.problems.setError(problemRevocationMissing, s.appendRevocations(ctx, missing))
 			wait.Sleep(ctx, revocationRetryInterval)
@@ -111,6 +112,11 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 		return fmt.Errorf("the shard lacks %d revocations of other shards, and has no leader to append them", len(encodings))
 	}
 	return nil
+}
+
+// CheckPooledRevocations implements commit.Target.
+func (t *commitTarget) CheckPooledRevocations(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
+	return t.env.Revocations.CheckAdmission(state, prepared, timestamp)
 }
 
 // GetRegistryID implements commit.Target.

@@ -95,6 +95,8 @@ type Environment struct {
 	FetchInheritance func(ctx context.Context, port registry.ShardDefinition, knownState []byte) (verifier.InheritanceSource, error)
 	// BuildBackfill returns the next backfill entries of a shard.
 	BuildBackfill func(context.Context, entry.ShardName) ([][]byte, error)
+	// FindMissedCopies maps the position of each live flattened copy of a shard that the revocations missed to the revoked key.
+	FindMissedCopies func(context.Context, entry.ShardName, []*verifier.Revocation) (map[uint64]entry.PublicKey, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
 	ObserveStages func(*commit.StageTimes)
 	// CompactCopies removes a shard's erased content from the node's caches and snapshots.
@@ -164,6 +166,10 @@ type Runner struct {
 	listUnusedProposals func() []replica.ProposedEntry
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
+	// copies is guarded by verifierMutex, and copyProblem is its last error. copyComparisons wakes runCopyComparisons.
+	copies          *revocations.CopyTracker
+	copyProblem     atomic.Pointer[string]
+	copyComparisons wait.Signal
 	// revocations is guarded by verifierMutex. authorityChanges wakes runRevocationExchange.
 	revocations      *revocations.Tracker
 	authorityChanges wait.Signal
@@ -207,6 +213,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: newReaderBudget(),
 		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
 		authorityChanges: wait.NewSignal(), revocations: revocations.NewTracker(env.Revocations),
+		copyComparisons: wait.NewSignal(), copies: revocations.NewCopyTracker(env.Revocations),
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -259,7 +266,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill, s.runCopyComparisons} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

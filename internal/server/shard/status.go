@@ -221,5 +221,5 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 			Remedy:  "start or reconnect a majority of the shard's replicas",
 		})
 	}
-	return s.problems.appendTo(s.appendBackfillProblem(problems))
+	return s.problems.appendTo(s.appendCopyProblem(s.appendBackfillProblem(problems)))
 }

@@ -142,11 +142,16 @@ func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) 
 		}
 	}
 	for i, result := range c.client.AppendEntries(ctx, c.destination, rotations...) {
-		if result.Err == nil {
-			c.addResult(&confirmed[i].original, confirmed[i].issued)
-		} else if entry.GetCode(result.Err) != entry.CodeKeyRevoked {
-			c.addResult(&confirmed[i].original, result)
+		// A new shard gets the country's revocations, and none of their reinstatements.
+		if entry.GetCode(result.Err) == entry.CodeKeyRevoked {
+			if result.Err = c.client.CopyReinstatement(ctx, c.source, c.destination, confirmed[i].original.PublicKey); result.Err == nil {
+				result = c.client.AppendEntries(ctx, c.destination, rotations[i])[0]
+			}
 		}
+		if result.Err == nil {
+			result = confirmed[i].issued
+		}
+		c.addResult(&confirmed[i].original, result)
 	}
 	return changed, nil
 }

@@ -1,0 +1,119 @@
+package authority
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// startFixtureWithoutCountryShard returns a country whose new shards inherit nothing. Its one node knows each revocation.
+func startFixtureWithoutCountryShard(t *testing.T) *fixture {
+	return startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm"}, NodeCount: 1, ReplicaCount: 1})
+}
+
+func (f *fixture) requireBarred(issuer, shard, holder string) {
+	f.t.Helper()
+	f.requireRefusal("key_revoked", issuer, "grant", shard, "--public-key", f.getKey(holder), "--subject", holder, "--allow", "append")
+}
+
+func TestSecondRevocationBarsAKeyThatABrokerReinstated(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl/*", "scanner", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("scanner"))
+	f.MustRun("", "revoke", "nl/rtm", "--grant", fmt.Sprint(f.issueGrant("broker", "nl/*", "scanner", "append", "--reinstate")))
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("scanner"))
+	f.requireBarred("broker", "nl/rtm", "scanner")
+}
+
+func TestRevocationAndReinstatementReachTheRegistry(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.MustRun("", "revoke", "nl/_registry", "--grant", fmt.Sprint(f.issueGrant("admin", "nl/_registry", "controller", "configure")))
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("controller"))
+	f.requireBarred("admin", "nl/_registry", "controller")
+
+	f.issueGrant("admin", "nl/rtm", "scanner", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("scanner"))
+	f.requireBarred("admin", "nl/_registry", "scanner")
+	f.issueGrant("admin", "nl/_registry", "scanner", "configure", "--reinstate")
+}
+
+func TestNewShardBarsAKeyThatTheOperatorRevokedBeforeItsRotation(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.issueGrant("admin", "nl/*", "stolen", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("successor"))
+	f.runAs("successor", "shard", "create", "nl/ams").RequireExitCode(t, 0)
+	f.requireBarred("successor", "nl/ams", "stolen")
+	f.issueGrant("successor", "nl/*", "stolen", "append", "--reinstate")
+	f.runAs("stolen", "append", "nl/ams").RequireExitCode(t, 0)
+	f.runAs("successor", "status", "--wait").RequireExitCode(t, 0)
+}
+
+func TestKeyThatRevokedItselfIsBarredAndReinstatedInAShardWithoutItsGrant(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	for name, reinstate := range map[string]func(){
+		"first": func() { f.issueGrant("admin", "nl/*", "first", "append", "--reinstate") },
+		"second": func() {
+			f.runAsRoot("grant", "nl/*", "--public-key", f.getKey("second"), "--subject", "second", "--allow", "append", "--reinstate")
+		},
+	} {
+		f.issueGrant("admin", "nl/rtm", name, "append")
+		f.runAs(name, "revoke", "nl/*", "--public-key", f.getKey(name)).RequireExitCode(t, 0)
+		f.requireBarred("admin", "nl/ams", name)
+		reinstate()
+		f.appendEvent(name, "nl/ams")
+		f.appendEvent(name, "nl/rtm")
+	}
+	f.MustRun("", "status", "--wait")
+}
+
+func TestNewShardGetsTheGrantOfAReinstatedKey(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.issueGrant("admin", "nl/*", "scanner", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("scanner"))
+	f.issueGrant("admin", "nl/*", "scanner", "append", "--reinstate")
+	f.MustRun("", "shard", "create", "nl/ams", "--grants-from", "nl/rtm")
+	f.appendEvent("scanner", "nl/ams")
+}
+
+func TestReinstatedOperatorCreatesAShardOnlyWithANewKey(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	grant := []string{"grant", "nl/_registry", "--public-key", f.getKey("second"), "--subject", "second", "--allow", allPermissions}
+	f.runAsRoot(grant...)
+	f.runAsRoot("revoke", "nl/*", "--public-key", f.getKey("second"))
+	f.runAsRoot(append(grant, "--reinstate")...)
+	if result := f.runAs("second", "shard", "create", "nl/ams").RequireExitCode(t, exitRefused); !strings.Contains(result.String(), "was once revoked") {
+		t.Fatalf("expected the refusal of a revoked creator: %s", result)
+	}
+	f.runAs("second", "rotate", "nl/_registry", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.runAs("successor", "shard", "create", "nl/ams").RequireExitCode(t, 0)
+	f.runAs("successor", "append", "nl/ams").RequireExitCode(t, 0)
+}
+
+func TestBarredPendingCopyDoesNotFailARevocation(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.issueGrant("admin", "nl/*", "stranger", "append,read,grant")
+	f.issueGrant("admin", "nl/*", "scanner", "append")
+	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("scanner").GetPublicKey().DerivePendingKey().String(), "--subject", "other", "--allow", "append").RequireExitCode(t, 0)
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("scanner"))
+}
+
+func TestStatusNamesAGrantWhoseShardLacksTheSignersRotation(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl", "stolen", "append")
+	position := f.issueGrant("broker", "nl/rtm", "stolen", "append")
+	f.runAs("broker", "rotate", "nl", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.runAs("successor", "revoke", "nl/*", "--public-key", f.getKey("stolen")).RequireExitCode(t, exitRefused)
+	harness.WaitUntil(t, "status names the live grant", func() bool {
+		return strings.Contains(f.Run("", "status").Stdout, fmt.Sprintf("grants [%d] of nl/rtm are live", position))
+	})
+	f.MustRun("", "revoke", "nl/rtm", "--grant", fmt.Sprint(position))
+	f.MustRun("", "status", "--wait")
+}
