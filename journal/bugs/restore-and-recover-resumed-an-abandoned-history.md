@@ -17,5 +17,8 @@ At feature level 1 nothing records which history a recovery abandoned, and a bac
 **Tests.** `TestRestoreAndRecoveryKeepTheOwnersReceiptsOrRefuse` draws appends, restores, handovers and uploads, and checks both commands from every backup. 21 of its 40 seeds failed before.
 `TestRestoreTakesTheHistoryThatHasReversedAHandover` runs the programs.
 
+The first version replayed the last segments again after a restore from the store, at the node's background rate, because a backfill does not know its early chain hashes yet (`TestRecoveryAfterARestoreFromTheStoreReadsNoSegment`).
+And a restore refused for a lost early segment if the owner had not yet deleted the start before it, although a later start led to the end of every object (`TestRestoreIgnoresAnEarlierStartThatALostSegmentFollows`).
+
 **Cost.** Unless the objects' names show that the store has only applied records, `recover` verifies the store's histories from their last checkpoint state, as `restore` does.
 A further recovery before `store take-over`, or at feature level 1 before the abandoned objects are moved away, needs `--accept-loss-after`.

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -102,10 +103,39 @@ func (s *storedHistories) readShardHistories(ctx context.Context, c *collector) 
 		return err
 	}
 	c.getObjects = func() (objectListing, error) { return objects, nil }
+	ends, err := c.listStoredEnds(ctx)
+	if err != nil {
+		return err
+	}
 	for _, start := range starts {
 		s.addHistoriesFrom(ctx, c, start)
 	}
+	// A gap that ends the replay from one start hides nothing from a history that reaches the end of every object.
+	var lastPosition uint64
+	for _, end := range ends {
+		lastPosition = max(lastPosition, end.Position)
+	}
+	for _, start := range starts {
+		lastPosition = max(lastPosition, start.Position)
+	}
+	for i := range s.Unusable {
+		if s.Unusable[i].LastPosition == proof.MaxSize {
+			s.Unusable[i].LastPosition = lastPosition
+		}
+	}
 	return ctx.Err()
+}
+
+// listStoredEnds returns the last record of each chunk, and of each segment's history, as their names state it.
+func (c *collector) listStoredEnds(ctx context.Context) ([]batch.Anchor, error) {
+	objects, objectsErr := c.getObjects()
+	ends, err := c.getLocation().ListChunkEnds(ctx)
+	for first, histories := range objects {
+		for _, generations := range histories {
+			ends = append(ends, batch.Anchor{Position: c.Store.GetCurrentLog().GetSegmentRange(first).To, ChainHash: generations[0].LastChainHash})
+		}
+	}
+	return ends, cmp.Or(objectsErr, err)
 }
 
 // addHistoriesFrom adds what follows start. If nothing usable does, it replays the history from the genesis.
@@ -147,40 +177,25 @@ func (c *collector) collectStoreContent(ctx context.Context) StoreContent {
 	case c.Begun != nil:
 	case c.RegistryCopy != nil:
 		stored.addFailure(stored.addRegistryHistories(ctx, c.getLocation(), c.RegistryCopy.TrustedSets))
-	default:
-		stored.addFailure(c.addShardHistoriesUnlessApplied(ctx, &stored))
+	case stored.getOwnerEpoch() != c.Applied.GetEpochNumber() || !c.hasAppliedAllObjects(ctx):
+		stored.addFailure(stored.addShardHistories(ctx, c.Input))
 	}
 	return stored.StoreContent
 }
 
-// addShardHistoriesUnlessApplied adds nothing if the names of the objects and chunks show that the store has only applied
-// records of its owner. That spares the replay of a store which is still being filled, and has no checkpoint state.
-func (c *collector) addShardHistoriesUnlessApplied(ctx context.Context, stored *storedHistories) error {
-	objects, objectsErr := c.getObjects()
-	ends, err := c.getLocation().ListChunkEnds(ctx)
-	if err = cmp.Or(objectsErr, err); err != nil {
-		return err
-	}
-	for first, histories := range objects {
-		for _, generations := range histories {
-			ends = append(ends, batch.Anchor{Position: c.Store.GetCurrentLog().GetSegmentRange(first).To, ChainHash: generations[0].LastChainHash})
-		}
-	}
-	isApplied, lastPosition := stored.getOwnerEpoch() == c.Applied.GetEpochNumber(), uint64(0)
-	for _, end := range ends {
+// hasAppliedAllObjects reports whether the names of the objects and chunks show that the store has only applied records.
+// That spares a replay, which would start at the genesis in a store that is still being filled.
+func (c *collector) hasAppliedAllObjects(ctx context.Context) bool {
+	ends, err := c.listStoredEnds(ctx)
+	objects, _ := c.getObjects()
+	return err == nil && !slices.ContainsFunc(ends, func(end batch.Anchor) bool {
 		chainHash, err := c.Store.GetChainHash(end.Position)
-		isApplied, lastPosition = isApplied && err == nil && chainHash == end.ChainHash, max(lastPosition, end.Position)
-	}
-	if isApplied {
-		return nil
-	}
-	earlierCount := len(stored.Unusable)
-	err = stored.addShardHistories(ctx, c.Input)
-	// The node may have the records of a gap that ends this replay.
-	for i := earlierCount; i < len(stored.Unusable); i++ {
-		stored.Unusable[i].LastPosition = min(stored.Unusable[i].LastPosition, lastPosition)
-	}
-	return err
+		if err != nil && end.Position < c.Store.GetFirstPosition() {
+			// The backfill has yet to read this segment. A fork would have given it a second history.
+			return len(objects[c.Store.GetCurrentLog().GetSegmentRange(end.Position).From]) > 1
+		}
+		return err != nil || chainHash != end.ChainHash
+	})
 }
 
 // listComparedSizes returns the sizes at which chooseHistory compares another history with the stored ones.

@@ -266,3 +266,33 @@ func TestRestoreSucceedsWhenTheOwnerSealsASegmentBeforeAnyOfItsRequests(t *testi
 		hasAdvanced = requestCount > requestIndex
 	}
 }
+
+func TestRestoreIgnoresAnEarlierStartThatALostSegmentFollows(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := archiveHistory(t, uploadHistories(t), history.Fork(segmentLength+1))
+	start := testutil.Must(bucket.List(t.Context(), "tails/"))[1]
+	content := testutil.Must(bucket.ReadRange(t.Context(), start.Name, 0, start.Size))
+	if !strings.Contains(start.Name, "/start-") {
+		t.Fatalf("object %s is no start", start.Name)
+	}
+	// The owner was stopped before it deleted the earlier start.
+	archiveHistory(t, bucket, history)
+	testutil.RequireNoError(t, errors.Join(bucket.PutMarker(t.Context(), start.Name, content), bucket.Delete(t.Context(), findObjectName(t, bucket, 1))))
+	requireRestore(t, history, bucket)
+}
+
+func TestRecoveryAfterARestoreFromTheStoreReadsNoSegment(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := recordingBucket{archiveHistory(t, uploadHistories(t), history), &sync.Map{}}
+	n := testutil.Must(restoreFromStore(t, history, bucket, nil))
+	testutil.RequireNoError(t, n.shard.Sync(history.GetPosition(), history.CopyVerifier().EncodeState()))
+	bucket.names.Clear()
+	n.requireRecovery(giveHead(history, history.GetPosition()), history, history.GetPosition())
+	for name := range bucket.names.Range {
+		if strings.HasPrefix(name.(string), "shards/") {
+			t.Errorf("the recovery read object %s", name)
+		}
+	}
+}
