@@ -111,7 +111,7 @@ with each other. A violation gives exit code 5.`,
 
 func (app *application) newBenchLauncher() (bench.Launcher, error) {
 	executable, err := os.Executable()
-	return bench.Launcher{WorkerCommand: []string{executable, "bench", "worker"}, Stderr: app.stderr}, err
+	return bench.Launcher{WorkerCommand: []string{executable, "bench", "worker"}, Stderr: app.getDirectStderr()}, err
 }
 
 // parseSignal returns the signal that the value of a flag names, or 0 for an empty value.

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"log"
 	"os"
 	"os/signal"
 	"syscall"
@@ -14,7 +15,11 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels ctx. Restoring the default action lets a second one end the process.
 	context.AfterFunc(ctx, stop)
-	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	stderr := &logQueue{output: os.Stderr}
+	log.SetOutput(stderr) // It is that of slog.Default.
+	exitCode := runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, stderr)
+	stderr.flushLines()
+	os.Exit(exitCode)
 }
 
 // runCommandLine executes one command and returns its exit code.

@@ -82,6 +82,7 @@ func (app *application) flushOutput() error {
 // printReady tells a waiting script that a server command serves: the line "ready", or
 // {"status":"ready"} with --json.
 func (app *application) printReady() error {
+	app.startLogQueue()
 	app.printResult(map[string]string{"status": "ready"}, "ready")
 	return app.flushOutput()
 }
@@ -113,7 +114,7 @@ func (app *application) newResultProgressBar(total int64, description string) *p
 	return app.newProgressBar(total, description)
 }
 
-func (app *application) isProgressVisible() bool { return !app.isJSON && isTerminal(app.stderr) }
+func (app *application) isProgressVisible() bool { return !app.isJSON && isTerminal(app.getDirectStderr()) }
 
 func isTerminal(stream io.Writer) bool {
 	file, isFile := stream.(*os.File)

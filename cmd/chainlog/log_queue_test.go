@@ -1,0 +1,41 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBlockedLogKeepsItsFirstLinesAndCountsTheRest(t *testing.T) {
+	const lineBytes, extraCount = 1 << 16, 3
+	const keptCount = maxQueuedLogBytes/lineBytes + 1
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		queue := &logQueue{output: writer}
+		queue.startQueuing(func(droppedCount int) { fmt.Fprintln(writer, "dropped", droppedCount) })
+		for index := range keptCount + extraCount {
+			fmt.Fprintf(queue, "%*d\n", lineBytes-1, index)
+		}
+		startTime := time.Now()
+		if queue.flushLines(); time.Since(startTime) != logFlushTimeout {
+			t.Errorf("the flush of a blocked log took %s, expected %s", time.Since(startTime), logFlushTimeout)
+		}
+		lines := bufio.NewReader(reader)
+		requireLine := func(expected string) {
+			if line, err := lines.ReadString('\n'); strings.TrimSpace(line) != expected {
+				t.Fatalf("the log has %q with error %v, expected %q", strings.TrimSpace(line), err, expected)
+			}
+		}
+		for index := range keptCount {
+			requireLine(fmt.Sprint(index))
+		}
+		requireLine(fmt.Sprint("dropped ", extraCount))
+		queue.flushLines()
+		fmt.Fprintln(queue, "resumed")
+		requireLine("resumed")
+	})
+}

@@ -1,0 +1,51 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// fillPipe returns once writer, whose reader reads nothing, takes no further byte.
+func fillPipe(t *testing.T, writer *os.File) {
+	var err error
+	testutil.RequireNoError(t, testutil.Must(writer.SyscallConn()).Write(func(descriptor uintptr) bool {
+		for err == nil {
+			_, err = syscall.Write(int(descriptor), []byte{'\n'})
+		}
+		return true
+	}))
+	if !errors.Is(err, syscall.EAGAIN) {
+		t.Fatalf("the last write failed with %v, expected EAGAIN", err)
+	}
+}
+
+func TestNodeServesAndStopsWithAFaultyStandardError(t *testing.T) {
+	for _, fault := range []string{"blocked", "closed"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+			cluster.Nodes[0].Stop()
+			reader, writer, err := os.Pipe()
+			testutil.RequireNoError(t, err)
+			defer reader.Close()
+			defer writer.Close()
+			if fillPipe(t, writer); fault == "closed" {
+				reader.Close()
+			}
+			command := exec.CommandContext(harness.NewContext(t), cluster.Nodes[0].Command[0], cluster.Nodes[0].Command[1:]...)
+			command.Stderr = writer
+			testutil.RequireNoError(t, command.Start())
+			cluster.MustRun(`{"key":"box","type":"scan"}`, "append", "nl/rtm", "--timeout", time.Minute.String())
+			testutil.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+			testutil.RequireNoError(t, command.Wait())
+		})
+	}
+}
