@@ -154,6 +154,9 @@ func NewHTTPClient(certificate *tls.Certificate, target Target) *http.Client {
 			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				return connector{certificate, newClient}.connectToTarget(ctx, target)
 			},
+			// A dial outlasts its request, so each request to a paused server would otherwise hold a descriptor for
+			// handshakeTimeout. A connection that has ended, or has no free stream, does not count.
+			MaxConnsPerHost:    1,
 			IdleConnTimeout:    idleTimeout,
 			DisableCompression: true,
 		}},
