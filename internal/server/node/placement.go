@@ -103,7 +103,7 @@ func (f *registryFollower) applyVersion() error {
 		}
 	}
 	if hasChanged || f.isIncomplete {
-		if err := f.placeShards(); err != nil {
+		if err := f.placeShards(previous != nil); err != nil {
 			return err
 		}
 	}
@@ -163,16 +163,17 @@ func computePlacements(version *registrycopy.Version) []replica.Placement {
 }
 
 // placeShards updates the running replicas, and opens those that the registry assigns to this
-// node or that its disk still holds.
-func (f *registryFollower) placeShards() error {
-	stored, err := f.env.Store.ListShards()
-	if err != nil {
-		return err
+// node or that its disk still holds. If the node isRunning, a store that cannot be read stops no other
+// replica: it is reported and retried. A failed write still ends the node, through checkDisk.
+func (f *registryFollower) placeShards(isRunning bool) error {
+	stored, listErr := f.env.Store.ListShards()
+	if listErr != nil && !isRunning {
+		return listErr
 	}
 	var openGroup errgroup.Group
 	openGroup.SetLimit(4 * runtime.GOMAXPROCS(0))
 	opened := make([]*hostedShard, len(f.version.Creations))
-	nameConflicts := make([]error, len(opened))
+	retriedErrors := make([]error, len(opened))
 	for i, placement := range computePlacements(f.version) {
 		name := f.version.Creations[i]
 		definition, _ := f.version.GetShard(name)
@@ -185,14 +186,15 @@ func (f *registryFollower) placeShards() error {
 			openGroup.Go(func() (err error) {
 				opened[i], err = f.openShard(definition, placement, f.isNewShard(definition))
 				// A recovery of the registry may have lost the creation of the stored shard.
-				if errors.Is(err, storage.ErrWrongShard) && !name.IsRegistry() {
-					nameConflicts[i], err = err, nil
+				isWrongShard := errors.Is(err, storage.ErrWrongShard)
+				if isWrongShard && !name.IsRegistry() || !isWrongShard && isRunning && errors.Is(err, shard.ErrStoreNotOpen) {
+					retriedErrors[i], err = err, nil
 				}
 				return err
 			})
 		}
 	}
-	err = openGroup.Wait()
+	err := openGroup.Wait()
 	if opened = slices.DeleteFunc(opened, func(hosted *hostedShard) bool { return hosted == nil }); len(opened) > 0 {
 		f.updateShards(opened, nil)
 		for _, hosted := range opened {
@@ -204,13 +206,13 @@ func (f *registryFollower) placeShards() error {
 		}
 	}
 	f.recordFormerShards(f.version.State)
-	nameConflict := errors.Join(nameConflicts...)
-	f.health.recordProblem(f.logger, problemReplicaNotOpen, errors.Join(err, nameConflict))
+	retriedErr := errors.Join(append(retriedErrors, listErr)...)
+	f.health.recordProblem(f.logger, problemReplicaNotOpen, errors.Join(err, retriedErr))
 	// A replica needs the object store to open only if it has lost its index.
 	if f.isIncomplete = errors.Is(err, storage.ErrNoSpace) || errors.Is(err, storage.ErrObjectStore); f.isIncomplete {
 		return nil
 	}
-	f.isIncomplete = nameConflict != nil
+	f.isIncomplete = retriedErr != nil
 	return err
 }
 

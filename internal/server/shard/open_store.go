@@ -2,11 +2,15 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
+
+// ErrStoreNotOpen marks a failure of Open that has taken nothing from the write-ahead log, so Open may be repeated.
+var ErrStoreNotOpen = errors.New("the store did not open")
 
 // openStore opens the store and restores the applier. If isSalvaged, damage has left both empty, with
 // the records set aside.
@@ -20,10 +24,10 @@ func (s *Runner) openStore() (point applyPoint, isSalvaged bool, err error) {
 		s.store, err = s.env.Store.SalvageShard(s.name, s.id)
 	}
 	if err != nil {
-		return point, false, err
+		return point, false, fmt.Errorf("%w: %w", ErrStoreNotOpen, err)
 	}
 	if point, err = s.restoreApplier(); err != nil {
-		return point, false, errors.Join(err, s.store.Close())
+		return point, false, fmt.Errorf("%w: %w", ErrStoreNotOpen, errors.Join(err, s.store.Close()))
 	}
 	return point, isSalvaged, nil
 }
