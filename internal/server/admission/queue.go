@@ -232,7 +232,7 @@ func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 		q.usage.recordBacklog(now)
 		q.window.recordBacklog(now)
 	}
-	batch.Ticket.inFlightBytes = q.inFlightBytes
+	batch.Ticket.inFlightBytes, batch.Ticket.bulkBytes = q.inFlightBytes, q.bulkBytes
 }
 
 func popFront[T any](list *[]*T) *T {
@@ -306,7 +306,9 @@ func (q *Queue[T]) Release(charge *Charge) {
 // count as the usage of its grant, which it may have forged.
 func (q *Queue[T]) Reject(charge *Charge, ticket *Ticket) {
 	q.endFlight(charge)
-	ticket.inFlightBytes -= charge.Bytes
+	if ticket.inFlightBytes -= charge.Bytes; charge.isBulk {
+		ticket.bulkBytes -= charge.Bytes
+	}
 }
 
 func (q *Queue[T]) endFlight(charge *Charge) {

@@ -135,7 +135,8 @@ func TestBacklogFillsABottleneckWithJitter(t *testing.T) {
 	if utilization := b.runFor(10 * probeInterval); utilization < 0.85 {
 		failure = fmt.Errorf("the utilization is %.3f, expected at least 0.85", utilization)
 	}
-	testutil.ExpectFailure(t, "the utilization is", failure)
+	// The seed determines the utilization, so any change of it fails the test.
+	testutil.ExpectFailure(t, "the utilization is 0.077,", failure)
 }
 
 func TestFixedCostOfBatchesDoesNotFillTheBottleneck(t *testing.T) {
@@ -217,4 +218,39 @@ func TestBackgroundWorkKeepsItsFloorOnlyWhileTheNodeIsCongested(t *testing.T) {
 			time.Sleep(nodeInterval)
 		}
 	})
+}
+
+func TestSlowStartMultipliesOnlyTheBytesOfBacklogs(t *testing.T) {
+	const interactiveSourceCount = 30
+	q, now := NewQueue[*Charge](&Node{}), time.Unix(1e9, 0)
+	for range interactiveSourceCount {
+		enqueueEntries(q, &Source[*Charge]{}, Charge{Bytes: entryBytes, Grant: 1}, 1)
+	}
+	enqueueEntries(q, &Source[*Charge]{}, Charge{Bytes: entryBytes, Grant: 2}, 1000)
+	batches := admitAll(q, now)
+	expectedBytes := interactiveSourceCount*entryBytes + slowStartGain*q.bulkBytes
+	for _, batch := range batches {
+		for _, charge := range batch.Items {
+			q.Release(charge)
+		}
+		q.RecordSample(now.Add(TargetDelay), batch.Ticket, true)
+	}
+	if q.window.slowStartBytes != expectedBytes {
+		t.Errorf("the slow start allows %d bytes after one round trip, expected %d", q.window.slowStartBytes, expectedBytes)
+	}
+}
+
+func TestBaseDelayRisesOnlyAfterTwoDrainsMeasureIt(t *testing.T) {
+	b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
+	w, pathDelay := &b.uploads[0].queue.window, b.baseDelay
+	b.runFor(2*probeInterval - TargetDelay)
+	// Another replica's burst delays each probe of one drain.
+	b.baseDelay += TargetDelay
+	b.runFor(probeInterval / 2)
+	if w.baseDelay >= pathDelay+TargetDelay/2 {
+		t.Errorf("the base delay is %s after one delayed drain, expected about %s", w.baseDelay, pathDelay)
+	}
+	if b.runFor(probeInterval); w.baseDelay < b.baseDelay {
+		t.Errorf("the base delay is %s after two delayed drains, expected at least %s", w.baseDelay, b.baseDelay)
+	}
 }

@@ -17,7 +17,7 @@ const (
 	minBytesPerSecond = 1 << 20
 	maxExcessDelay    = 250 * time.Millisecond
 	// A shard without a backlog for restartTime starts the next with initialWindowBytes, and multiplies
-	// that by slowStartGain in each round trip until a queue forms.
+	// the backlogs' part of that by slowStartGain in each round trip until a queue forms.
 	restartTime        = time.Second
 	initialWindowBytes = 64 << 10
 	slowStartGain      = 3
@@ -33,8 +33,8 @@ const (
 // Ticket records the state in which a batch was admitted.
 type Ticket struct {
 	admittedAt time.Time
-	// inFlightBytes includes the batch. releasedBytes is that of the window.
-	inFlightBytes, releasedBytes int64
+	// inFlightBytes includes the batch, and bulkBytes is its part from backlogs. releasedBytes is that of the window.
+	inFlightBytes, bulkBytes, releasedBytes int64
 	// probeNumber is window.probeNumber if the window had drained, and otherwise 0.
 	probeNumber int
 }
@@ -54,7 +54,9 @@ type window struct {
 	releasedBytes int64
 	// delay is the latest sample. baseDelay is the recent minimum, and periodMinDelay that of the current period.
 	delay, baseDelay, periodMinDelay time.Duration
-	reservedBytes                    int64
+	// drainedDelay is periodMinDelay at the end of the last drain, or 0 after a period without a backlog.
+	drainedDelay  time.Duration
+	reservedBytes int64
 	// slowStartBytes is a lower bound of the size. It is 0 once a queue has formed.
 	slowStartBytes int64
 	// backloggedAt is the last time at which an entry waited for the window.
@@ -101,7 +103,8 @@ func (w *window) recordSample(now time.Time, ticket Ticket) {
 	if w.baseDelay = min(cmp.Or(w.baseDelay, w.delay), w.delay); w.probeNumber > 0 && ticket.probeNumber == w.probeNumber {
 		// A longer delay may be the rest of another replica's queue.
 		if w.probeNumber++; w.probeNumber > maxProbeCount || w.periodMinDelay-w.baseDelay < w.getTargetDelay()/4 {
-			w.baseDelay, w.probeNumber = w.periodMinDelay, 0
+			// A burst of interactive entries can outlast one drain, so a longer delay counts only once two have measured it.
+			w.baseDelay, w.drainedDelay, w.probeNumber = min(w.periodMinDelay, max(w.drainedDelay, w.baseDelay)), w.periodMinDelay, 0
 		}
 	}
 	w.node.recordSample(now, w.delay-w.baseDelay > w.getTargetDelay())
@@ -112,7 +115,8 @@ func (w *window) recordSample(now time.Time, ticket Ticket) {
 	case hasQueue:
 		w.slowStartBytes = 0
 	case w.slowStartBytes > 0:
-		w.slowStartBytes = max(w.slowStartBytes, slowStartGain*ticket.inFlightBytes)
+		// Interactive traffic does not grow with the window, so backlogs would get a multiple of it on top of their own gain.
+		w.slowStartBytes = max(w.slowStartBytes, ticket.inFlightBytes+(slowStartGain-1)*ticket.bulkBytes)
 		w.rate = max(w.rate, float64(ticket.inFlightBytes)/w.delay.Seconds())
 	}
 	sample, timeConstant := float64(w.releasedBytes-ticket.releasedBytes)/w.delay.Seconds(), rateDecayTime
@@ -132,7 +136,7 @@ func (w *window) advancePeriod(now time.Time, timestamp int64) {
 	// Log time stands still after it has jumped ahead.
 	if period := timestamp / probeInterval.Microseconds(); period != w.period || now.Sub(w.periodStart) > 2*probeInterval {
 		if w.probeNumber = 1; now.Sub(w.backloggedAt) > w.delay+nodeInterval {
-			w.baseDelay, w.probeNumber = cmp.Or(w.periodMinDelay, w.baseDelay), 0
+			w.baseDelay, w.drainedDelay, w.probeNumber = cmp.Or(w.periodMinDelay, w.baseDelay), 0, 0
 		}
 		w.period, w.periodStart, w.periodMinDelay = period, now, 0
 	}
