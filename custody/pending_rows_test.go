@@ -16,10 +16,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
 
-// blockedRebuildSource completes no rebuild of a single row once isBlocked is set.
+// blockedRebuildSource completes no rebuild of a single row once isBlocked is set. With blocksBatches, it then
+// completes no read of several histories either.
 type blockedRebuildSource struct {
 	viewsource.Source
-	isBlocked atomic.Bool
+	isBlocked     atomic.Bool
+	blocksBatches bool
 }
 
 func (s *blockedRebuildSource) ReadHistory(ctx context.Context, keyHash entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
@@ -30,7 +32,23 @@ func (s *blockedRebuildSource) ReadHistory(ctx context.Context, keyHash entry.Ke
 	return ctx.Err()
 }
 
+func (s *blockedRebuildSource) ReadHistories(ctx context.Context, keyHashes []entry.KeyHash, from, to uint64, consume func(viewsource.History) error) error {
+	if !s.isBlocked.Load() || !s.blocksBatches {
+		return s.Source.ReadHistories(ctx, keyHashes, from, to, consume)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
 func TestHoldingsDuringRebuildsMatchModelOrAreRefused(t *testing.T) {
+	checkHoldingsDuringRebuilds(t, false)
+}
+
+func TestHoldingsWithoutHistoriesMatchModelOrAreRefused(t *testing.T) {
+	checkHoldingsDuringRebuilds(t, true)
+}
+
+func checkHoldingsDuringRebuilds(t *testing.T, blocksBatches bool) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	answerCount := 0
@@ -41,11 +59,11 @@ func TestHoldingsDuringRebuildsMatchModelOrAreRefused(t *testing.T) {
 				return reduceWithLimit(state, event, maxFactCount)
 			}
 			m := newCustodyMachine(t, definition, rapid.IntRange(0, 3).Draw(t, "relations") != 3, rapid.Bool().Draw(t, "hasExpiry"))
-			for range 6 {
+			for range 8 {
 				m.deliverNew(t)
 				rapid.SampledFrom([]func(*rapid.T){m.deliverNew, m.deliverWithoutTime, m.deliverAgain, m.appendSnapshot}).Draw(t, "action")(t)
 				m.Publish()
-				source := &blockedRebuildSource{Source: m.Source}
+				source := &blockedRebuildSource{Source: m.Source, blocksBatches: blocksBatches}
 				v := m.openView(t, source, view.Options{IgnoreSnapshots: true})
 				testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, modelParties[0], 0, 1))
 				testutil.Must(v.ComputeDigest(t.Context(), viewtest.Shard, 0))
@@ -53,6 +71,7 @@ func TestHoldingsDuringRebuildsMatchModelOrAreRefused(t *testing.T) {
 				m.eraseDelivery(t)
 				m.Publish()
 				answerCount += m.countCorrectHoldings(t, v)
+				m.Compact()
 			}
 		})
 	})

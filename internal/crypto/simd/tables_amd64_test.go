@@ -9,7 +9,7 @@ import (
 
 func TestWideBaseTableIsBuiltOnUseAndGivesTheSameVerdicts(t *testing.T) {
 	requireSupport(t)
-	items := signItems(256, 8)
+	items := signItems(2048, 8)
 	expected, accepted := make([]bool, len(items)), make([]bool, len(items))
 	for i := range items {
 		if expected[i] = i%5 != 0; !expected[i] {
@@ -30,20 +30,18 @@ func TestWideBaseTableIsBuiltOnUseAndGivesTheSameVerdicts(t *testing.T) {
 func TestPairsOfRecurringKeysGiveTheSameVerdicts(t *testing.T) {
 	requireSupport(t)
 	clearCache()
-	items := signItems(91, 3)
+	items := signItems(4000, 3)
 	for i := 0; i < len(items); i += 3 {
 		items[i].Message[0]++
 	}
-	const pairCount = 2000
-	for pair := range pairCount {
-		i := pair % (len(items) - 1)
+	for i := range len(items) - 1 {
 		var accepted [2]bool
 		if Accept(items[i:i+2], accepted[:]); accepted != [2]bool{i%3 != 0, (i+1)%3 != 0} {
 			t.Fatalf("items %d and %d: accepted = %v, expected false only at multiples of 3", i, i+1, accepted)
 		}
 	}
 	if !hasLargeTable(items[0]) {
-		t.Errorf("a key has no large table after %d pairs", pairCount)
+		t.Errorf("a key has no large table after %d pairs", len(items)-1)
 	}
 }
 
@@ -76,7 +74,7 @@ func TestArenaReusesOnlyTheEntriesOfCollectedTables(t *testing.T) {
 func TestTablesBeyondTheHeapTablesGiveTheSameVerdicts(t *testing.T) {
 	selectAVX2(t)
 	clearCache()
-	items := signItems(heapTableCount+2*laneCount, heapTableCount+2*laneCount)
+	items := signItems(4*heapTableCount, 2*heapTableCount)
 	for callCount, isComplete := 0, false; !isComplete; callCount++ {
 		isComplete = callCount > 0 && !slices.ContainsFunc(items, func(item Item) bool { return !hasLargeTable(item) })
 		accepted := make([]bool, len(items))
