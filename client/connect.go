@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // connectionPreparer makes the first calls on a new connection. Its calls may overlap, and outlast openConnection.
@@ -28,7 +29,8 @@ func (s *sender) connect(prepare connectionPreparer) (*appendConnection, error) 
 
 // openConnection returns a connection to the first replica that is ready. It adds a replica after each failure
 // or retry.HedgeDelay, and keeps waiting for the earlier ones: a new attempt would lose its place in a node's
-// queue of handshakes, whereas an abandoned one costs the node nothing.
+// queue of handshakes, whereas an abandoned one costs the node nothing. Meanwhile it redials the replicas
+// that have failed, because one may return long before a silent one times out.
 func (s *sender) openConnection(parent context.Context, prepare connectionPreparer) (*appendConnection, error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
@@ -38,7 +40,7 @@ func (s *sender) openConnection(parent context.Context, prepare connectionPrepar
 	if isFirstWriter {
 		early = s.client.startEarlyStream(ctx, shard.name.GetCountry())
 	}
-	replicas, lastTimeout, err := s.listCandidates(isFirstWriter, early)
+	replicas, failed, lastTimeout, err := s.listCandidates(isFirstWriter, early)
 	if err != nil {
 		return nil, err
 	}
@@ -47,18 +49,24 @@ func (s *sender) openConnection(parent context.Context, prepare connectionPrepar
 	}
 	timer := time.AfterFunc(maxScaledTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
-	// The replicas that have failed are tried again once the only other one has had lastTimeout.
+	// The attempt ends once the only candidate that has not failed has had lastTimeout.
 	pending := slices.Clone(replicas)
 	if len(pending) == 1 {
 		timer.Reset(lastTimeout)
 	}
+	replicas = append(replicas, failed...)
 	var chosen atomic.Pointer[appendConnection]
 	var failure *entry.Error
 	for answer := range retry.Hedge(ctx, len(replicas), 1, func(ctx context.Context, index int, send func(*appendConnection, error)) {
 		conn, err := early.takeOrDial(ctx, s.client, replicas[index])
 		if err != nil {
 			send(nil, err)
-			return
+		}
+		for err != nil {
+			if !wait.Sleep(ctx, connectTimeout+rand.N(connectTimeout/2)) {
+				return
+			}
+			conn, err = transport.Dial(ctx, s.client.certificate, replicas[index].target, transport.ProtocolAppend)
 		}
 		connection := &appendConnection{Conn: conn, nodeName: replicas[index].Name, shard: shard}
 		if prepare != nil {
@@ -84,13 +92,16 @@ func (s *sender) openConnection(parent context.Context, prepare connectionPrepar
 			return nil, latest
 		}
 		failure = retry.SelectFailure(failure, latest)
-		s.reportFailures(replicas[answer.ServerIndex])
-		if pending = slices.DeleteFunc(pending, func(other node) bool { return other.Name == replicas[answer.ServerIndex].Name }); len(pending) == 1 {
+		index := slices.IndexFunc(pending, func(other node) bool { return other.Name == replicas[answer.ServerIndex].Name })
+		if index < 0 {
+			continue
+		}
+		s.reportFailures(pending[index])
+		if pending = slices.Delete(pending, index, index+1); len(pending) == 0 {
+			return nil, failure
+		} else if len(pending) == 1 {
 			timer.Reset(lastTimeout)
 		}
-	}
-	if len(pending) == 0 {
-		return nil, failure
 	}
 	if parent.Err() == nil {
 		s.reportFailures(pending...)
@@ -107,10 +118,11 @@ func (s *sender) reportFailures(replicas ...node) {
 }
 
 // listCandidates returns the replicas to try, in order, and the time allowed for connecting to the last.
-func (s *sender) listCandidates(isFirstWriter bool, early *earlyStream) ([]node, time.Duration, error) {
+// failed holds the other replicas, except that of a stalled connection.
+func (s *sender) listCandidates(isFirstWriter bool, early *earlyStream) (candidates, failed []node, _ time.Duration, _ error) {
 	route, err := s.resolveRoute()
 	if s.hasRoute = err == nil; err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -122,7 +134,14 @@ func (s *sender) listCandidates(isFirstWriter bool, early *earlyStream) ([]node,
 	if index := slices.IndexFunc(replicas, early.isOpenTo); index >= 0 {
 		s.selector.nodeName = replicas[index].Name
 	}
-	return s.selector.listCandidates(replicas), s.selector.scaleTimeout(connectTimeout, time.Now()), nil
+	candidates = s.selector.listCandidates(replicas)
+	for _, replica := range replicas {
+		isCandidate := slices.ContainsFunc(candidates, func(other node) bool { return other.Name == replica.Name })
+		if !isCandidate && (s.connection == nil || s.connection.nodeName != replica.Name) {
+			failed = append(failed, replica)
+		}
+	}
+	return candidates, failed, s.selector.scaleTimeout(connectTimeout, time.Now()), nil
 }
 
 // resolveRoute checks the registry after each round of failures on all replicas, because the shard may have moved.
