@@ -31,9 +31,7 @@ func NewBackoff() retry.Backoff {
 type findFunc func(context.Context, *api.FindRecordsRequest) (*api.FindRecordsResponse, error)
 
 func findOnReplica(ctx context.Context, endpoint client.Endpoint, request *api.FindRecordsRequest) (*api.FindRecordsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return transport.Call(ctx, transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).FindRecords, request)
+	return transport.CallWithTimeout(ctx, requestTimeout, transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).FindRecords, request)
 }
 
 // listHistorySources returns the ways to read a history: first each page from the

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -48,20 +46,18 @@ func DecodeProvedRecords(messages []*api.ProvedRecord) (records []verifier.Prove
 	return records, nil
 }
 
-// pageTimeout bounds the download of one page.
+// pageTimeout bounds the wait for a page, and each pause in its transfer.
 const pageTimeout = 30 * time.Second
 
 // NewPageSource returns one node's pages of shard. Their heads are not verified, so it suits only
 // batch.Reader.ReadRegistry.
 func NewPageSource(service apiconnect.ReadServiceClient, shard entry.ShardName) batch.PageSource {
 	return func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
-		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-		defer cancel()
-		response, err := service.Read(ctx, connect.NewRequest(&api.ReadRequest{Shard: string(shard), FromPosition: from, ToPosition: to}))
+		response, err := CallWithTimeout(ctx, pageTimeout, service.Read, &api.ReadRequest{Shard: string(shard), FromPosition: from, ToPosition: to})
 		if err != nil {
 			return err
 		}
-		page, err := DecodePage(response.Msg.GetPage())
+		page, err := DecodePage(response.GetPage())
 		if err != nil {
 			return err
 		}

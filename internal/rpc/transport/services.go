@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -46,4 +47,15 @@ func Call[Request, Response any](ctx context.Context, method func(context.Contex
 		return nil, err
 	}
 	return response.Msg, nil
+}
+
+// CallWithTimeout is Call under WithResponseTimeout, for a response that a slow link may take longer to deliver.
+func CallWithTimeout[Request, Response any](ctx context.Context, timeout time.Duration, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
+	callContext, cancel := WithResponseTimeout(ctx, timeout)
+	defer cancel(nil)
+	response, err := Call(callContext, method, request)
+	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+		return nil, connect.NewError(connect.CodeDeadlineExceeded, context.Cause(callContext))
+	}
+	return response, err
 }

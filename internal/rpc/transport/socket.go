@@ -31,6 +31,11 @@ type socket struct {
 	handshake atomic.Pointer[handshakeGate]
 	// caller is set on an accepted connection.
 	caller *caller
+	// hasReceived is set by each Read that returns bytes.
+	hasReceived atomic.Bool
+	// silenceTimeout, unless 0, renews the read deadline, last at deadlineSetAt. Only the reader uses them.
+	silenceTimeout time.Duration
+	deadlineSetAt  time.Time
 
 	mutex sync.Mutex
 	// isBuffered is set when the connection becomes a framed stream.
@@ -54,8 +59,16 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if gate := s.handshake.Load(); gate != nil {
 		return gate.readFrom(s.Conn, buffer)
 	}
+	// Moving the deadline costs a timer update, so it is not done for every read.
+	if s.silenceTimeout > 0 && time.Since(s.deadlineSetAt) > s.silenceTimeout/10 {
+		s.deadlineSetAt = time.Now()
+		if err := s.SetReadDeadline(s.deadlineSetAt.Add(s.silenceTimeout)); err != nil {
+			return 0, err
+		}
+	}
 	count, err := s.getConn().Read(buffer)
 	if count > 0 {
+		s.hasReceived.Store(true)
 		s.caller.recordTraffic()
 	}
 	return count, err
@@ -124,6 +137,13 @@ func (s *socket) sendBuffered(send func([]byte) (int, error)) (isEmpty bool, err
 	s.unsent = buffer
 	return false, err
 }
+
+// SetSilenceTimeout replaces the read deadline. A read then fails once no byte has arrived for about timeout,
+// however long its frame takes. Only the reading goroutine may call it.
+func (c *Conn) SetSilenceTimeout(timeout time.Duration) { c.socket.silenceTimeout = timeout }
+
+// PollInput reports whether bytes have arrived since its last call, or wait for this process to read them.
+func (c *Conn) PollInput() bool { return c.socket.hasReceived.Swap(false) || c.HasUnreadInput() }
 
 // Write sends encoded frames, after any that TryWrite left unsent. Write(nil) sends only those.
 func (c *Conn) Write(frames []byte) (int, error) {

@@ -15,7 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// fetchTimeout bounds one request to a peer.
+// fetchTimeout bounds the wait for a peer's response, and each pause in its transfer.
 const fetchTimeout = 15 * time.Second
 
 // RemotePeer is the Peer on another node.
@@ -66,7 +66,5 @@ func (p RemotePeer) FetchCheckpoint(ctx context.Context, from, to uint64) ([]byt
 }
 
 func callPeer[Request, Response any](ctx context.Context, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	return transport.Call(ctx, method, request)
+	return transport.CallWithTimeout(ctx, fetchTimeout, method, request)
 }

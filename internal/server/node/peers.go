@@ -36,9 +36,9 @@ func (n *Node) runLiveness(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			// In a saturated process, timers run ahead of the goroutines that read from the peers.
+			// Pings can wait behind a large frame. In a saturated process, timers also run ahead of the goroutines that read them.
 			for number := range n.env.Network.ListPeers() {
-				if n.env.Network.HasUnreadInput(number) {
+				if n.env.Network.PollInput(number) {
 					n.env.Monitor.ObserveTraffic(number)
 				}
 			}

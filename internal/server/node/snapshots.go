@@ -125,9 +125,7 @@ func (p peerSnapshots) ReadChunk(ctx context.Context, name entry.ShardName, hash
 }
 
 func (p peerSnapshots) fetchFile(ctx context.Context, request *api.FetchSnapshotFileRequest) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, snapshotRequestTimeout)
-	defer cancel()
-	response, err := transport.Call(ctx, p.client.FetchSnapshotFile, request)
+	response, err := transport.CallWithTimeout(ctx, snapshotRequestTimeout, p.client.FetchSnapshotFile, request)
 	return response.GetData(), err
 }
 

@@ -165,11 +165,11 @@ func (n *Network) Close() {
 // ListPeers returns the peers' numbers.
 func (n *Network) ListPeers() iter.Seq[uint16] { return maps.Keys(*n.links.Load()) }
 
-// HasUnreadInput reports whether bytes from a peer wait for this process to read them.
-func (n *Network) HasUnreadInput(peer uint16) bool {
+// PollInput is transport.Conn.PollInput for the connection with a peer.
+func (n *Network) PollInput(peer uint16) bool {
 	if target := (*n.links.Load())[peer]; target != nil {
 		if queue := target.queue.Load(); queue != nil {
-			return queue.conn.HasUnreadInput()
+			return queue.conn.PollInput()
 		}
 	}
 	return false
@@ -289,15 +289,8 @@ func (n *Network) serveConnection(target *link, conn *transport.Conn) error {
 }
 
 func (n *Network) readMessages(target *link, conn *transport.Conn, incarnation uint64) error {
-	var deadlineSetAt time.Time
+	conn.SetSilenceTimeout(silenceTimeout)
 	for {
-		// Moving the deadline costs a timer update, so it is not done for every frame.
-		if now := time.Now(); now.Sub(deadlineSetAt) > silenceTimeout/10 {
-			deadlineSetAt = now
-			if err := conn.SetReadDeadline(now.Add(silenceTimeout)); err != nil {
-				return err
-			}
-		}
 		frameType, payload, err := conn.ReadOwnedFrame()
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -80,8 +81,8 @@ func (c *Copy) updateFromSource(ctx context.Context, client apiconnect.ReadServi
 }
 
 func (c *Copy) compareWithSource(ctx context.Context, client apiconnect.ReadServiceClient, confirm bool) (_ Relation, isConfirmed bool) {
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
+	ctx, cancel := transport.WithResponseTimeout(ctx, sourceTimeout)
+	defer cancel(nil)
 	version := c.GetVersion() // A confirmation covers only the records that precede its request.
 	response, err := client.GetHead(ctx, connect.NewRequest(&api.GetHeadRequest{Shard: string(c.name), Confirm: confirm}))
 	if err != nil {

@@ -286,8 +286,9 @@ func (m *Monitor) Tick() {
 			peer.recordDelay(delay)
 		}
 		peer.silence += elapsed
-		peer.link.advanceTime(now, elapsed, m.slowness.getLagLimit())
+		peer.link.advanceTime(now, elapsed, peer.silence, m.slowness.getLagLimit())
 		m.publishPeer(peer, before)
+		m.recordLateLinks(peer)
 	}
 }
 

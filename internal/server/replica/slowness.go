@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 )
 
 // A replica is slow if its links to a majority of the voters are late or dead. A link is late if either
@@ -38,11 +40,15 @@ type linkDelay struct {
 	// fastest ping, and pingDelay how much longer the last one took.
 	lastPingTime, maxClockOffset int64
 	pingDelay                    time.Duration
+	// pingAge is the time since the last ping, as the ticks count it.
+	pingAge time.Duration
 	// lags has the shards, by origin, in which the peer's signatures trail by at least minLateDelay/2.
 	lags map[string]signatureLag
 	// exceedsLimit is this node's verdict on the peer's delay, and findsUsLate the peer's on this node's.
 	exceedsLimit, findsUsLate bool
 	lateTickCount             int
+	// avoidedUntil ends the time in which the peer gets no further writers.
+	avoidedUntil time.Duration
 }
 
 type signatureLag struct{ duration, reportedAt time.Duration }
@@ -52,17 +58,20 @@ func (l *linkDelay) recordPing(wallTime, clockOffset int64) {
 	if l.lastPingTime == 0 || wallTime < l.lastPingTime || clockOffset > l.maxClockOffset {
 		l.maxClockOffset = clockOffset
 	}
-	l.lastPingTime, l.pingDelay = wallTime, time.Duration(l.maxClockOffset-clockOffset)*time.Microsecond
+	l.lastPingTime, l.pingAge, l.pingDelay = wallTime, 0, time.Duration(l.maxClockOffset-clockOffset)*time.Microsecond
 }
 
-func (l *linkDelay) advanceTime(now, elapsed, lagLimit time.Duration) {
+// advanceTime takes the time since any traffic of the peer as silence.
+func (l *linkDelay) advanceTime(now, elapsed, silence, lagLimit time.Duration) {
+	l.pingAge += elapsed
 	l.maxClockOffset -= (elapsed / clockDriftRatio).Microseconds()
 	maps.DeleteFunc(l.lags, func(_ string, lag signatureLag) bool { return now-lag.reportedAt > lagRetention })
 	pingLimit := minLateDelay
 	if l.exceedsLimit {
 		pingLimit, lagLimit = pingLimit/2, lagLimit/2
 	}
-	l.exceedsLimit = l.pingDelay > pingLimit
+	// A ping that waits behind other traffic is late before it arrives.
+	l.exceedsLimit = l.pingDelay+max(l.pingAge-silence-PingInterval, 0) > pingLimit
 	for _, lag := range l.lags {
 		l.exceedsLimit = l.exceedsLimit || lag.duration > lagLimit
 	}
@@ -153,6 +162,33 @@ func (s *localState) hasLateMajority() bool {
 // of its ends, or an overload that delays everyone, no writer gains from a move.
 func (s *localState) shedsWriters() bool {
 	return s.isSlow && s.membership.hasQuorumOf(func(id uint64) bool { return getNode(id) != s.config.Node && !s.getPeer(getNode(id)).IsSlow })
+}
+
+// forwardsLate reports whether this replica's link to the leader is late, while a majority has no late link to another
+// node. That link alone carries the entries of its writers, so it can be late for long before the other links are.
+func (s *localState) forwardsLate() bool {
+	return s.leader != raft.None && s.getPeer(getNode(s.leader)).isLate && s.membership.hasQuorumOf(func(id uint64) bool {
+		peer := s.getPeer(getNode(id))
+		return getNode(id) != s.config.Node && peer.IsAlive && !peer.IsSlow && peer.lateNode == 0
+	})
+}
+
+// HadLateLink reports whether this node or a peer has found a link to node late within minSlowHold.
+func (m *Monitor) HadLateLink(node NodeID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.peers[node]
+	return peer != nil && m.lastTick < peer.link.avoidedUntil
+}
+
+// recordLateLinks serves HadLateLink. The caller holds the mutex.
+func (m *Monitor) recordLateLinks(peer *peerRecord) {
+	if peer.isLate {
+		peer.link.avoidedUntil = m.lastTick + minSlowHold
+	}
+	if reported := m.peers[peer.lateNode]; reported != nil && peer.IsAlive {
+		reported.link.avoidedUntil = m.lastTick + minSlowHold
+	}
 }
 
 // isTooSlowToLead reports whether the node of id is slow and a live majority is not. That majority then elects

@@ -40,6 +40,8 @@ type Status struct {
 	IsLeader, AcceptsAppends bool
 	// IsSlow is true while a majority of the other replicas would answer appends much sooner.
 	IsSlow bool
+	// ForwardsLate is true while they would because this replica's link to the leader is late.
+	ForwardsLate bool
 	// CanServe must be true for the node to serve this replica's records and heads.
 	CanServe         bool
 	Voters, Learners []NodeID
@@ -61,6 +63,7 @@ type statusSummary struct {
 	id, generation, term, leader, membershipVersion, activeSet uint64
 	state                                                      State
 	acceptsAppends, canServe, needsRecover, isSlow             bool
+	forwardsLate                                               bool
 	answerCount                                                int
 }
 
@@ -77,6 +80,7 @@ func (r *Replica) summarizeStatus() statusSummary {
 		canServe:          r.canServe(),
 		needsRecover:      r.reports.needsRecover(),
 		isSlow:            r.shedsWriters(),
+		forwardsLate:      r.forwardsLate(),
 		answerCount:       len(r.reports.answers),
 	}
 }
@@ -101,6 +105,7 @@ func (r *Replica) GetStatus() Status {
 		Learners:        listNodesOf(r.membership.learners),
 		ActiveSet:       summary.activeSet,
 		IsSlow:          summary.isSlow,
+		ForwardsLate:    summary.forwardsLate,
 		NeedsRecover:    summary.needsRecover,
 	}
 	if status.State == StateUnconfirmed {

@@ -92,7 +92,7 @@ func (t *commitTarget) FindDestination() string {
 	// The counts are a ping old, so small differences are left alone.
 	name, lowestCount := "", ownCount-1-max(ownCount/10, limit/4)
 	for _, node := range current.Voters {
-		if peer := t.env.Monitor.GetPeer(node); peer.IsAlive && !peer.DeclinesLeadership && peer.StreamCount < lowestCount && t.isCaughtUp(node) {
+		if peer := t.env.Monitor.GetPeer(node); peer.IsAlive && !peer.DeclinesLeadership && peer.StreamCount < lowestCount && t.isCaughtUp(node) && !t.env.Monitor.HadLateLink(node) {
 			name, lowestCount = (*Runner)(t).getNodeName(node), peer.StreamCount
 		}
 	}
@@ -102,10 +102,10 @@ func (t *commitTarget) FindDestination() string {
 // FindFasterReplica implements commit.Target.
 func (t *commitTarget) FindFasterReplica() string { return (*Runner)(t).FindFasterReplica() }
 
-// FindFasterReplica returns the name of a random replica that is not slow if this one is, and otherwise "".
+// FindFasterReplica returns the name of a random replica that is not slow if this one is or forwards late, and otherwise "".
 func (s *Runner) FindFasterReplica() string {
 	current := s.status.Load()
-	if !current.IsSlow {
+	if !current.IsSlow && !current.ForwardsLate {
 		return ""
 	}
 	// A node that this one cannot reach may still be reachable for the writer.

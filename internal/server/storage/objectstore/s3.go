@@ -28,14 +28,15 @@ type s3Bucket struct {
 	isDeletionPermanent bool
 }
 
-// progressReader postpones a timer at each read.
+// progressReader resets a timer to timeout at each read.
 type progressReader struct {
 	io.Reader
-	timer *time.Timer
+	timer   *time.Timer
+	timeout time.Duration
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(partTimeout)
+	r.timer.Reset(r.timeout)
 	return r.Reader.Read(buffer)
 }
 
@@ -61,8 +62,10 @@ func (b *s3Bucket) PutMarker(ctx context.Context, name string, content []byte) e
 }
 
 func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
@@ -81,7 +84,7 @@ func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length in
 		return nil, io.ErrUnexpectedEOF
 	}
 	data := make([]byte, length)
-	if _, err := io.ReadFull(body, data); err != nil {
+	if _, err := io.ReadFull(progressReader{body, timer, requestTimeout}, data); err != nil {
 		return nil, newTransferError(err)
 	}
 	return data, nil

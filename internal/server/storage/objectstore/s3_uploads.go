@@ -41,7 +41,7 @@ func (b *s3Bucket) putMultipart(ctx context.Context, name string, content io.Rea
 func (b *s3Bucket) completeUpload(ctx context.Context, key, uploadID string, content io.Reader, timer *time.Timer) error {
 	var parts []minio.CompletePart
 	for {
-		data, err := io.ReadAll(io.LimitReader(progressReader{content, timer}, partBytes))
+		data, err := io.ReadAll(io.LimitReader(progressReader{content, timer, partTimeout}, partBytes))
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func (b *s3Bucket) completeUpload(ctx context.Context, key, uploadID string, con
 		}
 		reader, checksum := bytes.NewReader(data), md5.Sum(data)
 		options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(checksum[:]), DisableContentSha256: true}
-		part, err := b.client.PutObjectPart(ctx, b.bucket, key, uploadID, len(parts)+1, partReader{progressReader{reader, timer}, reader}, reader.Size(), options)
+		part, err := b.client.PutObjectPart(ctx, b.bucket, key, uploadID, len(parts)+1, partReader{progressReader{reader, timer, partTimeout}, reader}, reader.Size(), options)
 		if err != nil {
 			return err
 		}

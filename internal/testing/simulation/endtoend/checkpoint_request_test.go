@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -12,7 +11,7 @@ import (
 )
 
 func TestReadersThatRequestOneCheckpointTogetherGetItAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runSimulation(t, 0, func(t *testing.T) {
 		c := startCluster(t)
 		signer := c.grantNewKey(entry.PermissionRead)
 		previous := testutil.Must(c.administrator.CreateCheckpoint(t.Context(), shard)).Position

@@ -34,6 +34,8 @@ const (
 	// egressBytesPerSecond is so low that the nodes serve the relays through stripes.
 	egressBytesPerSecond = 256 << 10
 	pollInterval         = 20 * time.Millisecond
+	// segmentBytes is the payload of a TCP segment on Ethernet.
+	segmentBytes = 1460
 )
 
 // cluster is one country, and the transport.Network of its processes.
@@ -93,14 +95,22 @@ func startCluster(t *testing.T) *cluster {
 
 // startClusterWith starts count nodes, of which nodeCount hold the shard.
 func startClusterWith(t *testing.T, count int, configureNode func(*node.Config), otherShards ...string) *cluster {
+	return startPacketCluster(t, 0, count, configureNode, otherShards...)
+}
+
+// startPacketCluster is startClusterWith for a network with simnet.Network.MaxPacketBytes. Without that limit, which
+// costs CPU time, a slow link delivers nothing of a write before its end.
+func startPacketCluster(t *testing.T, maxPacketBytes, count int, configureNode func(*node.Config), otherShards ...string) *cluster {
 	c := &cluster{t: t, logger: slog.New(slog.NewTextHandler(t.Output(), nil)), nodeConfigs: map[*process]node.Config{}}
-	transport.Network, c.network.WindowBytes = c, math.MaxInt
+	transport.Network, c.network.WindowBytes, c.network.MaxPacketBytes = c, math.MaxInt, maxPacketBytes
 	directory := t.TempDir()
 	markerDirectory := testutil.Must(os.MkdirTemp(node.DefaultMarkerDirectory, "chainlog-test-")) //nolint:usetesting // A marker needs a tmpfs.
 	t.Cleanup(func() {
 		for _, running := range slices.Backward(c.processes) {
 			running.kill()
 		}
+		// A dial of net/http into a partition outlasts its request.
+		time.Sleep(time.Minute)
 		testutil.RequireNoError(t, os.RemoveAll(markerDirectory))
 	})
 	c.createCountry(directory, markerDirectory, count, configureNode, otherShards)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -26,7 +26,7 @@ func (c *cluster) measureFirstReceipt(logClient *client.Client) time.Duration {
 
 func TestNewClientGetsItsFirstReceiptInFiveRoundTrips(t *testing.T) {
 	const roundTrip = 60 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	runSimulation(t, 0, func(t *testing.T) {
 		c := startCluster(t)
 		added, logClient := c.startClient("writer", c.grantNewKey(entry.PermissionAppend))
 		for _, member := range c.nodes {
@@ -39,7 +39,7 @@ func TestNewClientGetsItsFirstReceiptInFiveRoundTrips(t *testing.T) {
 }
 
 func TestNewWriterDoesNotWaitForACutOffReplica(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runSimulation(t, 0, func(t *testing.T) {
 		c := startCluster(t)
 		_, logClient := c.startClient("writer", c.grantNewKey(entry.PermissionAppend))
 		for _, other := range c.nodes[1:] {
@@ -57,7 +57,7 @@ func TestNewWriterDoesNotWaitForACutOffReplica(t *testing.T) {
 
 func TestCancelledMovesFromCutOffNodesDelayAppendsOnlyBriefly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		synctest.Test(t, func(t *testing.T) {
+		runSimulation(t, seed, func(t *testing.T) {
 			c, random := startClusterWith(t, nodeCount+1, func(*node.Config) {}), rand.New(rand.NewPCG(seed, 0))
 			recorder, startTime := c.recordLatencies(byte(seed), 2, 200*time.Millisecond), time.Now()
 			for range 5 {
@@ -78,7 +78,7 @@ func TestCancelledMovesFromCutOffNodesDelayAppendsOnlyBriefly(t *testing.T) {
 func TestCancelledMoveBesideADeadNodeDelaysAppendsOnlyBriefly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runSimulation(t, seed, func(t *testing.T) {
 				c, random := startClusterWith(t, nodeCount+1, func(*node.Config) {}), rand.New(rand.NewPCG(seed, 0))
 				_, lateClient := c.startClient("late writer", c.grantNewKey(entry.PermissionAppend))
 				recorder, startTime := c.recordLatencies(byte(seed), 2, 200*time.Millisecond), time.Now()
@@ -108,4 +108,36 @@ func (c *cluster) startAndCancelMove(source *process, random *rand.Rand) {
 	if err := controller.CancelMove(c.t.Context(), shard); entry.GetCode(err) != entry.CodeUnsafeChange {
 		testutil.RequireNoError(c.t, err)
 	}
+}
+
+func TestWritersResumeWithARestartedReplicaBesideASilentOne(t *testing.T) {
+	const outageDuration, maxDelay = 20 * time.Second, 4 * time.Second
+	runSimulation(t, 0, func(t *testing.T) {
+		c := startCluster(t)
+		silent, restarted := c.nodes[0], c.nodes[1]
+		var writers []*client.Writer
+		for index := range 12 {
+			_, logClient := c.startClient(fmt.Sprint("writer-", index), c.grantNewKey(entry.PermissionAppend))
+			writers = append(writers, logClient.NewWriter(shard, client.WriterOptions{Timeout: time.Minute}))
+			defer writers[index].Close()
+			testutil.RequireNoError(t, appendRandomBytes(t, writers[index], 10))
+		}
+		for _, other := range c.processes[1:] {
+			silent.Partition(other.Machine, time.Hour)
+		}
+		restarted.kill()
+		restartTime := time.Now().Add(outageDuration)
+		var appends sync.WaitGroup
+		for index, writer := range writers {
+			appends.Go(func() {
+				time.Sleep(time.Duration(index) * time.Second)
+				if err := appendRandomBytes(t, writer, 10); err != nil || time.Since(restartTime) > maxDelay {
+					t.Errorf("the append ended %s after the restart with error %v, expected a receipt within %s", time.Since(restartTime), err, maxDelay)
+				}
+			})
+		}
+		time.Sleep(outageDuration)
+		c.startNode(restarted)
+		appends.Wait()
+	})
 }

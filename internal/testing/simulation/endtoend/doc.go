@@ -2,8 +2,8 @@
 // in virtual time. It has only tests.
 //
 // Disks are temporary directories, and computing takes no virtual time. A killed node loses its
-// connections but no unsynced write. The seed selects the faults, but not the order of goroutines, so
-// it repeats a run only approximately. The long run is:
+// connections but no unsynced write. The seed selects the faults, loads and keys, but not the runtime's
+// order of goroutines and timers, so it repeats a run only approximately. The long run is:
 //
 //	go test ./internal/testing/simulation/endtoend -seed-count 1000 -timeout 0
 //

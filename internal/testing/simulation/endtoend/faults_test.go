@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -42,7 +41,7 @@ func TestConsumersDeliverExactlyTheReceiptsUnderFaults(t *testing.T) {
 	// The seeds cannot run in parallel, because they share transport.Network.
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runSimulation(t, seed, func(t *testing.T) {
 				s := &simulation{cluster: startCluster(t), random: rand.New(rand.NewPCG(seed, 0))}
 				s.run()
 			})

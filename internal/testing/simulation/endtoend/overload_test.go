@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -123,7 +122,7 @@ func runOverloadSeeds(t *testing.T, diskBytesPerSecond float64, scenario func(c 
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runSimulation(t, seed, func(t *testing.T) {
 				scenario(startClusterWith(t, nodeCount, func(*node.Config) {}, neighborShard), seed)
 			})
 		})
@@ -131,7 +130,7 @@ func runOverloadSeeds(t *testing.T, diskBytesPerSecond float64, scenario func(c 
 }
 
 // checkUploadBesideLiveLoad uploads a backlog of 6 s while live writers use half of capacity, in bytes per second.
-func (c *cluster) checkUploadBesideLiveLoad(seed uint64, capacity float64, maxNeighborRatio time.Duration) {
+func (c *cluster) checkUploadBesideLiveLoad(seed uint64, capacity float64) {
 	const liveWriterCount, roundTrip = 16, 5 * time.Millisecond
 	live, upload := c.newLoadGenerator("live", shard, liveWriterCount, roundTrip), c.newLoadGenerator("upload", shard, uploaderCount, roundTrip)
 	neighbor := c.newLoadGenerator("neighbor", neighborShard, 2, roundTrip)
@@ -166,12 +165,8 @@ func (c *cluster) checkUploadBesideLiveLoad(seed uint64, capacity float64, maxNe
 		rate, loaded := generator.summarizeReceipts(during)
 		_, recovered := generator.summarizeReceipts(phase{after.startTime.Add(200 * time.Millisecond), after.endTime})
 		c.t.Logf("p99 of %s is %s before the upload, %s during it and %s after it", name, normal, loaded, recovered)
-		maxRatio := time.Duration(maxLatencyRatio)
-		if generator == neighbor {
-			maxRatio = maxNeighborRatio
-		}
-		if usedRate += rate; loaded > maxRatio*normal || recovered > 2*normal {
-			c.t.Errorf("p99 of %s exceeds %d times its normal value during the upload, or twice that after it", name, maxRatio)
+		if usedRate += rate; loaded > maxLatencyRatio*normal || recovered > 2*normal {
+			c.t.Errorf("p99 of %s exceeds %d times its normal value during the upload, or twice that after it", name, maxLatencyRatio)
 		}
 	}
 	if c.t.Logf("utilization is %.2f", usedRate/capacity); usedRate < 0.85*capacity {
@@ -182,13 +177,12 @@ func (c *cluster) checkUploadBesideLiveLoad(seed uint64, capacity float64, maxNe
 func TestUploadOverSlowLinksDelaysLiveAppendsLittle(t *testing.T) {
 	runOverloadSeeds(t, 1e9, func(c *cluster, seed uint64) {
 		c.forEachLink(func(from, to *process) { from.LimitLink(to.Machine, bottleneckBytesPerSecond) })
-		c.checkUploadBesideLiveLoad(seed, bottleneckBytesPerSecond, maxLatencyRatio)
+		c.checkUploadBesideLiveLoad(seed, bottleneckBytesPerSecond)
 	})
 }
 
 func TestUploadToSlowDisksDelaysLiveAppendsLittle(t *testing.T) {
-	// The neighbor misses maxLatencyRatio in some runs, which is a known issue in the README.
-	runOverloadSeeds(t, bottleneckBytesPerSecond, func(c *cluster, seed uint64) { c.checkUploadBesideLiveLoad(seed, bottleneckBytesPerSecond, 4) })
+	runOverloadSeeds(t, bottleneckBytesPerSecond, func(c *cluster, seed uint64) { c.checkUploadBesideLiveLoad(seed, bottleneckBytesPerSecond) })
 }
 
 func TestUploadToStallingNodesDelaysLiveAppendsLittle(t *testing.T) {
@@ -204,7 +198,7 @@ func TestUploadToStallingNodesDelaysLiveAppendsLittle(t *testing.T) {
 				}
 			}()
 		}
-		c.checkUploadBesideLiveLoad(seed, bottleneckBytesPerSecond, maxLatencyRatio)
+		c.checkUploadBesideLiveLoad(seed, bottleneckBytesPerSecond)
 	})
 }
 

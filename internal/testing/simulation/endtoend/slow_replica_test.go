@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -114,7 +113,7 @@ func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 		inject func(ctx context.Context, c *cluster, slow, other *process)
 	}{
 		{"egress", func(ctx context.Context, c *cluster, slow, _ *process) {
-			limitLinksFrom(ctx, slow, c.nodes, slowBytesPerSecond/2)
+			limitLinksFrom(ctx, slow, c.nodes, 2*slowBytesPerSecond)
 		}},
 		{"ingress", func(ctx context.Context, c *cluster, slow, _ *process) {
 			for _, source := range c.nodes {
@@ -124,11 +123,14 @@ func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 		{"one-way cut", func(ctx context.Context, _ *cluster, slow, other *process) {
 			limitLinksFrom(ctx, other, []*process{slow}, cutBytesPerSecond)
 		}},
+		{"very slow egress", func(ctx context.Context, c *cluster, slow, _ *process) {
+			limitLinksFrom(ctx, slow, c.nodes, slowBytesPerSecond/2)
+		}},
 	} {
 		for _, role := range []string{"follower", "leader"} {
 			t.Run(fault.name+" of the "+role, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					c := startClusterWith(t, nodeCount, func(config *node.Config) { config.MaxLeaderStreams = 1 })
+				runSimulation(t, uint64(seed), func(t *testing.T) {
+					c := startPacketCluster(t, segmentBytes, nodeCount, func(config *node.Config) { config.MaxLeaderStreams = 1 })
 					recorder := c.recordLatencies(byte(seed), 6, 60*time.Millisecond)
 					time.Sleep(time.Second)
 					slow := c.waitForLeader()
@@ -140,14 +142,11 @@ func TestSlowReplicaDelaysAppendsOnlyBriefly(t *testing.T) {
 					defer endFault()
 					faultTime := time.Now()
 					fault.inject(ctx, c, slow, other)
-					var names []string
-					for ; time.Since(faultTime) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-						if len(names) == 0 && fault.name == "ingress" {
-							names = c.listSlowNodes()
+					time.Sleep(3 * time.Second)
+					if fault.name == "ingress" {
+						if names := c.listSlowNodes(); !slices.Equal(names, []string{slow.name}) {
+							t.Errorf("the status names %q as slow, expected %s", names, slow.name)
 						}
-					}
-					if fault.name == "ingress" && !slices.Equal(names, []string{slow.name}) {
-						t.Errorf("the status names %q as slow, expected %s", names, slow.name)
 					}
 					endFault()
 					time.Sleep(time.Second)
@@ -175,9 +174,10 @@ func TestDistantSitesAreNotSlow(t *testing.T) {
 		"the leader":   {150 * time.Millisecond, 2 * time.Millisecond, 150 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runSimulation(t, 0, func(t *testing.T) {
 				c := startCluster(t)
 				leader := c.waitForLeader()
+				distant := c.nodes[(slices.Index(c.nodes, leader)+2)%nodeCount]
 				for offset, roundTrip := range roundTrips {
 					index := slices.Index(c.nodes, leader) + offset
 					c.nodes[index%nodeCount].SetRoundTrip(c.nodes[(index+1)%nodeCount].Machine, roundTrip)
@@ -190,13 +190,14 @@ func TestDistantSitesAreNotSlow(t *testing.T) {
 					}
 					if names := c.listSlowNodes(); len(names) > 0 {
 						err = fmt.Errorf("the status names %q as slow, expected none", names)
+						if name != "one follower" || !slices.Equal(names, []string{distant.name}) {
+							t.Error(err)
+						}
 					}
 				}
 				recorder.stop()
 				if name == "one follower" {
-					testutil.ExpectFailure(t, "as slow", err)
-				} else {
-					testutil.RequireNoError(t, err)
+					testutil.ExpectFailure(t, fmt.Sprintf("names [%q] as slow", distant.name), err)
 				}
 			})
 		})
@@ -206,7 +207,7 @@ func TestDistantSitesAreNotSlow(t *testing.T) {
 func TestResendFromASlowReplicaFailsNoCondition(t *testing.T) {
 	for _, slowCount := range []int{1, nodeCount} {
 		t.Run(fmt.Sprint(slowCount, " slow nodes"), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runSimulation(t, 0, func(t *testing.T) {
 				c := startClusterWith(t, nodeCount, func(config *node.Config) { config.MaxLeaderStreams = 1 })
 				leaderIndex := slices.Index(c.nodes, c.waitForLeader())
 				ctx, cancel := context.WithCancel(t.Context())

@@ -1,0 +1,20 @@
+package endtoend
+
+import (
+	"runtime"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+)
+
+// TestMain leaves one processor, so that the order of goroutines varies less, and the machine's number of cores changes no run.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	m.Run()
+}
+
+// runSimulation runs scenario in virtual time. seed determines the output of crypto/rand.
+func runSimulation(t *testing.T, seed uint64, scenario func(*testing.T)) {
+	cryptotest.SetGlobalRandom(t, seed)
+	synctest.Test(t, scenario)
+}

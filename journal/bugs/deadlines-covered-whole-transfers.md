@@ -1,0 +1,24 @@
+# Deadlines covered whole transfers
+
+**Found by** independent model-run tests of replication and of exhausted resources, on real processes.
+
+**Symptoms.** With one replica down and 2 Mbit/s between the others, one entry of 1 MB stopped its shard. An emptied node with 60 shards behind 40 Mbit/s
+received 755 MB in 150 s and stored nothing.
+
+**Cause.** A peer connection had 3 s for each frame, and the failure detector counted only complete frames. A fetch of records had 15 s, however many shared the link.
+Each timeout discarded the transfer and started it again.
+
+**Fix.** Each received byte renews a peer connection's deadline, and shows that the peer is alive. These responses now time out only after a pause: records, proofs, checkpoint states
+and snapshot files from peers, pages of the registry, a view's key histories, and ranges of S3 objects.
+
+A leader with a long backlog had counted as dead, and would now have counted as healthy until its first late ping arrived: an append took 1.58 s in the simulation, against a limit of 1.5.
+So a ping that waits behind other traffic is late before it arrives.
+
+**Tests.** `TestLargeEntryCrossesTheSlowLinkOfTheOnlyMajority`, `TestEmptiedNodeRefillsThroughASlowLink` and `TestReadTimesOutOnlyWithoutProgress` fail without the fix.
+
+**Cost.** A source that sends very slowly is no longer left for another.
+
+**Open.** A follower fails a forwarded entry after 2 s, and a Writer changes its replica after 3 s. Each resend crosses the link again, so an entry with a transfer time of 4 s took 9 to 24 s, and
+one of 20 s took 88 to 337 s. The shard resumes once the copies have passed. `TestResendsOfALargeEntryDoNotCrossASlowLinkAgain` is expected to fail. A fix must attach a resend to the copy in flight.
+
+Unchanged, by reading: a view's upload of a snapshot chunk has 30 s, and a client's background update of the registry has 2 s.
