@@ -64,7 +64,7 @@ No live append failed. The last two rows precede the restart for resent entries,
 
 ## Open
 
-- With saturated disks, the neighbor's p99 was 3.1 to 3.3 times its normal value in 4 of 42 simulated runs. That is [fixed](../bugs/loosened-simulation-checks-hid-three-faults.md).
+- With saturated disks, the neighbor's p99 was 3.1 to 3.3 times its normal value in 4 of 42 simulated runs. That is [rarer now](../bugs/loosened-simulation-checks-hid-three-faults.md).
 - Snapshots and served catch-up reads do not yield, and a replica does not recognize a copy of an entry that another connection has queued.
 
 ## Open: jitter counts as a queue
