@@ -31,7 +31,9 @@ type logQueue struct {
 	drained chan struct{}
 }
 
-func (q *logQueue) startQueuing(reportDrops func(droppedCount int)) { q.reportDrops.Store(&reportDrops) }
+func (q *logQueue) startQueuing(reportDrops func(droppedCount int)) {
+	q.reportDrops.Store(&reportDrops)
+}
 
 // Write implements io.Writer.
 func (q *logQueue) Write(line []byte) (int, error) {

@@ -114,7 +114,9 @@ func (app *application) newResultProgressBar(total int64, description string) *p
 	return app.newProgressBar(total, description)
 }
 
-func (app *application) isProgressVisible() bool { return !app.isJSON && isTerminal(app.getDirectStderr()) }
+func (app *application) isProgressVisible() bool {
+	return !app.isJSON && isTerminal(app.getDirectStderr())
+}
 
 func isTerminal(stream io.Writer) bool {
 	file, isFile := stream.(*os.File)

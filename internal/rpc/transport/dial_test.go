@@ -26,7 +26,9 @@ func (n *silentNetwork) Dial(ctx context.Context, _ *tls.Certificate, _ string) 
 	return nil, ctx.Err()
 }
 
-func (*silentNetwork) Listen(context.Context, string) (net.Listener, error) { return nil, net.ErrClosed }
+func (*silentNetwork) Listen(context.Context, string) (net.Listener, error) {
+	return nil, net.ErrClosed
+}
 
 func sendRequest(ctx context.Context, client *http.Client, target transport.Target) error {
 	response, err := client.Do(testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, target.GetURL(), nil)))
