@@ -45,7 +45,7 @@ For a rehearsal, add access=read-only to the URL.`,
 			return app.runRestore(command.Context(), arguments[0], arguments[1], uploadsMissing)
 		},
 	}
-	command.Flags().BoolVar(&uploadsMissing, "upload-missing", false, "if the backup is too large for the disk, upload the segments that the object store lacks; not for a rehearsal")
+	command.Flags().BoolVar(&uploadsMissing, "upload-missing", false, "keep no sealed segment on the disk, and upload those that the object store lacks; not for a rehearsal")
 	storeFlags.addFlags(command)
 	return command
 }

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,4 +67,30 @@ func TestRecoverKeepsTheEventsThatOnlyTheObjectStoreHolds(t *testing.T) {
 	cluster.MustRun("", "status", shard, "--wait")
 	cluster.MustRun("", "compact", shard)
 	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
+}
+
+func TestBackupReplacesALostObjectBeforeOneWhoseTombstoneIsLost(t *testing.T) {
+	t.Parallel()
+	store, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
+	cluster.MustRun(harness.FormatEvents("first", segmentRecordCount), "append", shard)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	appendSegment(t, cluster)
+	harness.WaitUntil(t, "no node has the second segment", func() bool {
+		return !slices.ContainsFunc(cluster.Nodes, func(process *devcluster.Process) bool { return hasSegment(process, segmentRecordCount+1) })
+	})
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", shard)
+	wipeNodes(t, cluster.Nodes...)
+	removeTails(t, cluster)
+	testutil.RequireNoError(t, os.RemoveAll(testutil.Must(filepath.Glob(filepath.Join(store, "nl", "shards", "nl.rtm-*", "0000000000000001")))[0]))
+
+	cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0]), "--upload-missing")
+	cluster.MustStart(cluster.Nodes...)
+	var result harness.Result
+	harness.WaitUntil(t, "the shard resumes", func() bool {
+		result = cluster.Run("", "recover", shard, "--head", filepath.Join(backup, "heads", "nl.rtm.head"))
+		return result.ExitCode == 0
+	})
+	requireOutput(t, result, fmt.Sprintf("to %d from the object store", 2*segmentRecordCount))
 }

@@ -76,8 +76,8 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, up
 	}
 	options := storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt}
 	if options.Objects, err = config.openObjectStore(); err == nil && options.Objects != nil {
-		options.EvictsRestored, err = exceedsDisk(backupDirectory, config.DataDirectory)
-		if !uploadsMissing {
+		if options.EvictsRestored = uploadsMissing; !uploadsMissing {
+			options.EvictsRestored, err = exceedsDisk(backupDirectory, config.DataDirectory)
 			options.Objects = guardRestoreUploads(options.Objects)
 		}
 	}

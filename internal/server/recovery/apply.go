@@ -91,7 +91,7 @@ func addObjects(ctx context.Context, plan *Plan, state *verifier.Verifier, store
 	if errors.Is(providingErr, storage.ErrNotUploaded) && ctx.Err() == nil {
 		if index := slices.IndexFunc(plan.Extension.citedPositions, func(cited uint64) bool { return cited > plan.Position }); index >= 0 {
 			return entry.Errorf(entry.CodeUnsafeChange, "%v; a later object has a stub whose tombstone at position %d is lost, so the node cannot copy it; "+
-				"put the missing object back, or move the objects from position %d on away", providingErr, plan.Extension.citedPositions[index], objects[index].First)
+				"put the missing object back, or empty the node and restore its backup again with --upload-missing; to give up the later records, move the objects from position %d on away", providingErr, plan.Extension.citedPositions[index], objects[index].First)
 		}
 		if err := copyRecords(ctx, plan, state, target); err != nil {
 			return errors.Join(err, providingErr)

@@ -155,7 +155,7 @@ func TestLocalSegmentWithoutAnObjectSurvivesTheAdditionOfLaterObjects(t *testing
 	}
 }
 
-func TestRecoveryAddsAnObjectWhoseTombstoneIsLostAfterALostObject(t *testing.T) {
+func TestRecoveryNamesBothRemediesForAnObjectWhoseTombstoneIsLostAfterALostObject(t *testing.T) {
 	t.Parallel()
 	history := appendEventsThrough(logtest.NewLog(t), archivedPosition)
 	history.Admin.EraseEvent("key", archivedPosition, 0)
@@ -163,7 +163,9 @@ func TestRecoveryAddsAnObjectWhoseTombstoneIsLostAfterALostObject(t *testing.T) 
 	testutil.RequireNoError(t, bucket.Delete(t.Context(), findObjectName(t, bucket, 1)))
 	n := startRestoredNode(t, history, segmentLength+1, readOnlyBucket{bucket, objectstore.ErrNotOwner})
 	err := Apply(t.Context(), testutil.Must(n.planRecovery(giveHead(history, 5))), n.shard, n)
-	testutil.ExpectFailure(t, fmt.Sprintf("move the objects from position %d on away", 2*segmentLength+1), err)
+	if expected := fmt.Sprintf("--upload-missing; to give up the later records, move the objects from position %d on away", 2*segmentLength+1); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Fatalf("Apply returned %v, expected a refusal with %q", err, expected)
+	}
 
 	testutil.RequireNoError(t, bucket.Delete(t.Context(), findObjectName(t, bucket, 2*segmentLength+1)))
 	n.requireRecovery(giveHead(history, 5), history, 2*segmentLength)

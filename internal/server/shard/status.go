@@ -68,12 +68,6 @@ func (s *Runner) WaitUntilLedBy(ctx context.Context, node replica.NodeID) bool {
 	return isLed
 }
 
-// WaitUntilServing reports whether replica.Status.CanServe becomes true before ctx ends.
-func (s *Runner) WaitUntilServing(ctx context.Context) bool {
-	_, canServe := s.waitForStatus(ctx, func(current *status) bool { return current.CanServe })
-	return canServe
-}
-
 // WaitUntilHandedOver returns once this replica does not lead, no live voter could take over, or ctx ends.
 func (s *Runner) WaitUntilHandedOver(ctx context.Context) {
 	canTakeOver := func(node replica.NodeID) bool {
