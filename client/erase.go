@@ -72,7 +72,7 @@ func describeChanges(holds []ErasedHold) string {
 // Erase is PlanErasureRequest and AppendErasure for every spelling of keys in shard. It returns one result for each planned tombstone.
 // A tombstone that AppendTombstones bisects is Saved only if all its parts are; otherwise some of its keys may be erased.
 //
-// An error without results means that nothing was erased. With results, it is an ErasurePlan.SpellingErr or a TombstoneResult.CheckErr.
+// An error without results means that nothing was erased. With results, it is an ErasurePlan.SpellingErr, a TombstoneResult.CheckErr or that of StoreTombstones.
 func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byte) (results []Result, _ error) {
 	request := ErasureRequest{Shards: []entry.ShardName{shard}, CoversUnmatchedKeys: true}
 	for _, key := range keys {
@@ -88,7 +88,7 @@ func (c *Client) Erase(ctx context.Context, shard entry.ShardName, keys ...[]byt
 			err = cmp.Or(err, part.CheckErr)
 		}
 	}
-	return results, cmp.Or(err, plans[0].SpellingErr)
+	return results, cmp.Or(err, plans[0].SpellingErr, c.StoreTombstones(ctx, results))
 }
 
 // mergeTombstoneParts returns the first result that is not Saved, or else the last, which has the highest position.

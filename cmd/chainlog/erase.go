@@ -154,12 +154,14 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 	})
 	var tally resultTally
 	var checkErrs []error
+	var tombstones []client.Result
 	for index, results := range resultsByShard {
 		app.printErasureResults(plans[index], results, &tally)
 		for _, result := range results {
-			checkErrs = append(checkErrs, result.CheckErr)
+			checkErrs, tombstones = append(checkErrs, result.CheckErr), append(tombstones, result.Result)
 		}
 	}
+	app.storeTombstones(ctx, tombstones)
 	if err := errors.Join(checkErrs...); err != nil {
 		return errors.Join(err, tally.getError("Once the cause is fixed, run the command again."))
 	}
@@ -170,6 +172,13 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 		return tally.getError("A key received an event after every check. Stop its writer, or skip the check with --remove-hold all.")
 	}
 	return tally.getError("Once the cause is fixed, run the command again.")
+}
+
+// storeTombstones only warns of a failure, because the tombstones are saved, and the nodes keep trying.
+func (app *application) storeTombstones(ctx context.Context, results []client.Result) {
+	if err := app.logClient.StoreTombstones(ctx, results); err != nil {
+		app.printNotice("warning: %v", err)
+	}
 }
 
 // readErasureRequest returns the request without its shards, and the "shard" members of the file's keys.

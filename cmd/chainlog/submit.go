@@ -35,9 +35,13 @@ of 'chainlog erase' again.`,
 				return logClient.SubmitProposalFile(command.Context(), arguments[0], proposal)
 			})
 			var tally resultTally
+			var tombstones []client.Result
 			for index, result := range results {
-				app.printResultLine(proposal.Entries[index].Shard, result, &tally)
+				if app.printResultLine(proposal.Entries[index].Shard, result, &tally); proposal.Entries[index].Entry.Tombstone != nil {
+					tombstones = append(tombstones, result)
+				}
 			}
+			app.storeTombstones(command.Context(), tombstones)
 			if checkErr != nil {
 				return checkErr
 			}

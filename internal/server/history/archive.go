@@ -300,6 +300,12 @@ func (a *Archive) ListProblems() (problems []*api.Problem) {
 	if problem := cmp.Or(a.findObstacle(), a.offloadProblem.Load()); problem != nil {
 		problems = append(problems, problem)
 	}
+	if names := a.GetStatus().OverdueNames; len(names) > 0 {
+		problems = append(problems, &api.Problem{
+			Code: "object_erasure_overdue", Message: fmt.Sprintf("erasure_deadline has passed, and %q may still hold erased content", names[:min(len(names), maxReportedItems)]),
+			Remedy: "repair the store, or raise background_bytes_per_second; a replica with incomplete_history leaves the earlier objects to the others until its backfill ends",
+		})
+	}
 	if count := a.GetStatus().MissingCount; count > 0 {
 		problems = append(problems, &api.Problem{
 			Code: "archive_behind", Message: fmt.Sprintf("an object store lacks %d objects of sealed segments, so it does not restore the shard by itself", count),

@@ -58,6 +58,8 @@ type ArchiveStatus struct {
 	HasListed bool
 	// MissingCount counts the objects that the replica had found or derived, and that a store has lacked since the last listing.
 	MissingCount int
+	// OverdueNames are the objects, or the prefix of those before a backfill's log, that may hold content whose erasure deadline has passed.
+	OverdueNames []string
 	// LostRanges are evicted, and have no valid object.
 	LostRanges []Range
 	// UncoveredStub is an event in those ranges that its object holds as a stub, though no tombstone covers it, or nil.
@@ -95,6 +97,8 @@ type Archiver struct {
 	// listedRequestCount is listingRequestCount at the start of the last listing.
 	listedRequestCount  uint64
 	listingRequestCount atomic.Uint64
+	// isOverdueBeforeBase is the result of checkErasureBeforeBase.
+	isOverdueBeforeBase atomic.Bool
 }
 
 // segmentLoss describes an evicted segment without a valid object.
@@ -139,6 +143,7 @@ func (a *Archiver) GetStatus() (status ArchiveStatus) {
 		HasListed:    a.hasListed(), UnknownNames: a.unknownNames, FirstUnknown: a.firstUnknown, FormerNames: a.formerNames,
 		MissingCount: len(a.missingSegments) + len(a.singleCopyDerived),
 	}
+	status.OverdueNames = a.listOverdueNames()
 	for _, first := range slices.Sorted(maps.Keys(a.losses)) {
 		loss := a.losses[first]
 		status.LostRanges, status.UncoveredStub = append(status.LostRanges, loss.positions), cmp.Or(status.UncoveredStub, loss.uncoveredStub)
@@ -193,7 +198,8 @@ func (a *Archiver) RunStep(ctx context.Context) (hasProgressed bool, err error) 
 	if err := a.findPendingSegments(ctx); err != nil {
 		return false, err
 	}
-	log.objects.addDueRewrites(a.config.IsLeader == nil || a.config.IsLeader())
+	log.objects.addDueRewrites(a.config.IsLeader == nil || a.config.IsLeader(), a.estimateNodeLoad())
+	a.checkErasureBeforeBase()
 	evictable, compactionErr := a.prepareEviction(ctx)
 	pending := slices.DeleteFunc(a.selectPending(), func(first uint64) bool { return slices.Contains(evictable, first) })
 	isSettled, err := a.settleSegments(ctx, slices.Concat(pending, evictable), len(pending))
@@ -475,8 +481,10 @@ func (a *Archiver) settleSegment(ctx context.Context, source segment, isEvicting
 	}
 	l.objects.mutex.Lock()
 	defer l.objects.mutex.Unlock()
-	if l.objects.pending[source.first] == request && l.objects.isAcceptable(l.objects.references[source.first]) {
-		delete(l.objects.pending, source.first)
+	if l.objects.isAcceptable(l.objects.references[source.first]) {
+		if l.objects.rewrites.FinishRewrite(source.first); l.objects.pending[source.first] == request {
+			delete(l.objects.pending, source.first)
+		}
 	}
 	return true, nil
 }

@@ -131,10 +131,10 @@ func (c *objectCatalog) isAcceptable(stored *Reference) bool {
 }
 
 // addDueRewrites makes the segments pending whose deferral ends. No reader sees one in neither state.
-func (c *objectCatalog) addDueRewrites(isLeader bool) {
+func (c *objectCatalog) addDueRewrites(isLeader bool, load rewrites.NodeLoad) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, first := range c.rewrites.TakeDueSegments(isLeader) {
+	for _, first := range c.rewrites.TakeDueSegments(isLeader, load) {
 		c.addPendingLocked(first)
 	}
 }

@@ -2,9 +2,8 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
-
-	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,19 +27,6 @@ func (o *Operator) TakeOverStore(ctx context.Context, shard entry.ShardName) (ep
 	return response.GetEpoch(), err
 }
 
-// StoreRecords makes each object store hold shard up to position. It returns the problem of one that does not, or nil.
-// A node of an earlier release reports none.
-func StoreRecords(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64) (*api.Problem, error) {
-	request := &api.StoreRecordsRequest{Shard: string(shard), MinPosition: position}
-	return client.CallReplicas(ctx, logClient, shard, func(ctx context.Context, endpoint client.Endpoint) (*api.Problem, error) {
-		response, err := transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).StoreRecords, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return nil, nil
-		}
-		return response.GetProblem(), err
-	})
-}
-
 // StoreRegistry returns once each object store that the cluster owns holds the registry, without which it restores
 // nothing. It does nothing for a key that may only erase, since the registry has no erasable content.
 func (o *Operator) StoreRegistry(ctx context.Context) error {
@@ -49,12 +35,11 @@ func (o *Operator) StoreRegistry(ctx context.Context) error {
 		if err != nil {
 			return "", err
 		}
-		problem, err := StoreRecords(ctx, o.Client, state.GetName(), state.GetPosition())
-		switch {
-		case entry.GetCode(err) == entry.CodePermissionDenied:
+		switch err = o.Client.StoreRecords(ctx, state.GetName(), state.GetPosition()); {
+		case entry.GetCode(err) == entry.CodePermissionDenied || errors.Is(err, client.ErrStoreNotOwned):
 			return "", nil
-		case problem != nil && problem.Code != "store_not_owned":
-			return "the registry's upload to the object store (" + problem.Message + ")", nil
+		case entry.GetCode(err) == entry.CodeUnavailable:
+			return fmt.Sprintf("the registry's upload to the object store (%v)", err), nil
 		}
 		return "", err
 	})

@@ -6,9 +6,11 @@ package rewrites
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
@@ -36,6 +38,8 @@ type deferral struct {
 	size              int64
 	tombstonePosition uint64
 	committedAt       time.Time
+	// isTaken means that TakeDueSegments has returned the object, which is then never deferred again.
+	isTaken bool
 }
 
 // Schedule holds the objects whose rewrite can wait. It is only in memory: after a restart, every outdated
@@ -44,9 +48,14 @@ type Schedule struct {
 	deadline time.Duration
 	getTime  func() time.Time
 
+	// queuedBytes is the size of the deferred and started objects at the last TakeDueSegments.
+	queuedBytes atomic.Int64
+
 	mutex     sync.Mutex
 	batches   []tombstoneBatch
 	deferrals map[uint64]deferral // by the first position of the segment
+	// started has the objects that are no longer deferred, until FinishRewrite, with the same keys.
+	started map[uint64]deferral
 	// duePosition ends the tombstones that must not wait, because they are expedited, old or of unknown age.
 	duePosition uint64
 	// takeoverDelay is how much later than the leader this replica starts, as of the last TakeDueSegments.
@@ -55,7 +64,7 @@ type Schedule struct {
 
 // NewSchedule returns the Schedule of a log that ends at position. It defers nothing unless deadline exceeds a minute.
 func NewSchedule(deadline time.Duration, position uint64, getTime func() time.Time) *Schedule {
-	return &Schedule{deadline: deadline, getTime: getTime, duePosition: position, deferrals: map[uint64]deferral{}}
+	return &Schedule{deadline: deadline, getTime: getTime, duePosition: position, deferrals: map[uint64]deferral{}, started: map[uint64]deferral{}}
 }
 
 func (s *Schedule) getMargin() time.Duration { return max(s.deadline/marginDivisor, minMargin) }
@@ -90,7 +99,7 @@ func (s *Schedule) Expedite(position uint64) {
 }
 
 // DeferRewrite replaces the deferral of the object's segment. The object must be verified, and lack no
-// tombstone below tombstonePosition. It is not deferred if that tombstone is due.
+// tombstone below tombstonePosition. It is not deferred if that tombstone or the object is due.
 func (s *Schedule) DeferRewrite(name sealed.Name, size int64, tombstonePosition uint64) {
 	now := s.getTime()
 	s.mutex.Lock()
@@ -98,16 +107,59 @@ func (s *Schedule) DeferRewrite(name sealed.Name, size int64, tombstonePosition 
 	delete(s.deferrals, name.First)
 	index := sort.Search(len(s.batches), func(i int) bool { return s.batches[i].lastPosition >= tombstonePosition })
 	index = min(index, len(s.batches)-1) // A tombstone that is still to come follows the last batch.
-	if tombstonePosition > s.duePosition && index >= 0 && s.getSlack(s.batches[index].committedAt, now) > -s.takeoverDelay {
-		s.deferrals[name.First] = deferral{name, size, tombstonePosition, s.batches[index].committedAt}
+	outdated := deferral{name: name, size: size, tombstonePosition: tombstonePosition, committedAt: now}
+	if index >= 0 {
+		outdated.committedAt = s.batches[index].committedAt
+	}
+	started := s.started[name.First]
+	outdated.isTaken = started.isTaken && started.name == name
+	if !outdated.isTaken && tombstonePosition > s.duePosition && index >= 0 && s.getSlack(outdated.committedAt, now) > -s.takeoverDelay {
+		s.deferrals[name.First] = outdated
+	} else {
+		s.startRewrite(outdated)
 	}
 }
 
-// CancelDeferral removes the deferral of the segment from position first, if it has one.
+// startRewrite keeps the time of an earlier tombstone of the segment. It requires s.mutex.
+func (s *Schedule) startRewrite(outdated deferral) {
+	delete(s.deferrals, outdated.name.First)
+	if earlier, isStarted := s.started[outdated.name.First]; isStarted && earlier.committedAt.Before(outdated.committedAt) {
+		outdated.committedAt = earlier.committedAt
+	}
+	s.started[outdated.name.First] = outdated
+}
+
+// FinishRewrite records that the segment from position first has no object but a current or deferred one.
+func (s *Schedule) FinishRewrite(first uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.started, first)
+}
+
+// ListOverdue returns the objects whose rewrites have not finished within the deadline, in the order of their positions.
+func (s *Schedule) ListOverdue() (names []sealed.Name) {
+	now := s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, outdated := range s.started {
+		if s.deadline > 0 && s.getSlack(outdated.committedAt, now) < -s.getMargin() {
+			names = append(names, outdated.name)
+		}
+	}
+	slices.SortFunc(names, func(a, b sealed.Name) int { return cmp.Compare(a.First, b.First) })
+	return names
+}
+
+// GetQueuedBytes returns the size of the objects that awaited a rewrite at the last TakeDueSegments.
+func (s *Schedule) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
+
+// CancelDeferral ends the deferral of the segment from position first, if it has one.
 func (s *Schedule) CancelDeferral(first uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.deferrals, first)
+	if deferred, isFound := s.deferrals[first]; isFound {
+		s.startRewrite(deferred)
+	}
 }
 
 // IsDeferred reports whether the rewrite of the named object can wait.
@@ -130,9 +182,26 @@ func (s *Schedule) HasDeferredThrough(position uint64) bool {
 	return false
 }
 
+// NodeLoad describes the budget that the rewrites of a node's shards share. The zero value is unlimited.
+type NodeLoad struct {
+	// BytesPerSecond is a low estimate of the size of the objects that the node rewrites in a second.
+	BytesPerSecond float64
+	// OtherBytes is the sum of GetQueuedBytes of the other shards.
+	OtherBytes int64
+}
+
+// estimateDuration returns the time within which the shard has rewritten ownBytes, even if all other shards go first.
+func (l NodeLoad) estimateDuration(ownBytes int64) time.Duration {
+	seconds := float64(ownBytes) / assumedBytesPerSecond
+	if l.BytesPerSecond > 0 {
+		seconds = max(seconds, float64(ownBytes+l.OtherBytes)/l.BytesPerSecond)
+	}
+	return time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))
+}
+
 // TakeDueSegments ends the deferrals whose rewrites must start now for all to finish in time, earliest
 // deadline first. A follower leaves half of the margin to the leader, so that normally only the leader uploads.
-func (s *Schedule) TakeDueSegments(isLeader bool) (firstPositions []uint64) {
+func (s *Schedule) TakeDueSegments(isLeader bool, load NodeLoad) (firstPositions []uint64) {
 	now := s.getTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -143,15 +212,20 @@ func (s *Schedule) TakeDueSegments(isLeader bool) (firstPositions []uint64) {
 	if s.takeoverDelay = 0; !isLeader {
 		s.takeoverDelay = s.getMargin() / 2
 	}
-	workDuration := -s.takeoverDelay
+	var queuedBytes int64
+	for _, outdated := range s.started {
+		queuedBytes += outdated.size
+	}
 	for i, deferred := range sorted {
-		workDuration += time.Duration(float64(deferred.size) / assumedBytesPerSecond * float64(time.Second))
-		if deferred.tombstonePosition <= s.duePosition || s.getSlack(deferred.committedAt, now) <= workDuration {
+		queuedBytes += deferred.size
+		if deferred.tombstonePosition <= s.duePosition || s.getSlack(deferred.committedAt, now) <= load.estimateDuration(queuedBytes)-s.takeoverDelay {
 			dueCount = i + 1
 		}
 	}
+	s.queuedBytes.Store(queuedBytes)
 	for _, due := range sorted[:dueCount] {
-		delete(s.deferrals, due.name.First)
+		due.isTaken = true
+		s.startRewrite(due)
 		firstPositions = append(firstPositions, due.name.First)
 	}
 	return firstPositions

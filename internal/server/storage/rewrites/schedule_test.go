@@ -20,8 +20,10 @@ func TestBulkErasureStartsEarlyEnoughToMeetTheDeadline(t *testing.T) {
 		// A worker rewrites one object a second.
 		var queuedCount, doneCount int
 		for ; doneCount < objectCount && now.Sub(start) < 2*deadline; now = now.Add(time.Minute) {
-			queuedCount += len(schedule.TakeDueSegments(true))
-			doneCount = min(doneCount+60, queuedCount)
+			queuedCount += len(schedule.TakeDueSegments(true, NodeLoad{}))
+			for end := min(doneCount+60, queuedCount); doneCount < end; doneCount++ {
+				schedule.FinishRewrite(uint64(doneCount) + 1)
+			}
 		}
 		if elapsed := now.Sub(start); elapsed < deadline*3/4 || elapsed > deadline*15/16 {
 			t.Errorf("%s: the rewrites end after %s, expected shortly before the margin of the deadline of %s", name, elapsed, deadline)
@@ -47,11 +49,43 @@ func TestLaterTombstonesDoNotEndTheDelayOfAFollower(t *testing.T) {
 	schedule.DeferRewrite(name, 1, 10)
 	now = now.Add(4*time.Minute + 5*time.Second)
 	schedule.AddTombstone(20, now)
-	due := schedule.TakeDueSegments(false)
+	due := schedule.TakeDueSegments(false, NodeLoad{})
 	if schedule.DeferRewrite(name, 1, 10); len(due) > 0 || !schedule.IsDeferred(name) {
 		t.Fatal("a follower starts the rewrite 5 s after the leader, expected 30 s")
 	}
-	if now = now.Add(25 * time.Second); len(schedule.TakeDueSegments(false)) != 1 {
+	if now = now.Add(25 * time.Second); len(schedule.TakeDueSegments(false, NodeLoad{})) != 1 {
 		t.Error("a follower has not started the rewrite 30 s after the leader")
+	}
+}
+
+func TestShardsThatShareABudgetAllMeetTheDeadline(t *testing.T) {
+	const deadline, objectBytes, nodeBytesPerMinute = time.Hour, 60 << 20, 4 * 60 << 20
+	for _, shardCount := range []int{1, 100} {
+		start := time.Unix(1e9, 0)
+		now := start
+		var schedules, queue []*Schedule
+		for range shardCount {
+			schedule := NewSchedule(deadline, 0, func() time.Time { return now })
+			schedule.AddTombstone(5000, now)
+			schedule.DeferRewrite(sealed.Name{First: 1}, objectBytes, 5000)
+			schedules = append(schedules, schedule)
+		}
+		for doneCount := 0; doneCount < shardCount; now = now.Add(time.Minute) {
+			for _, schedule := range schedules {
+				load := NodeLoad{BytesPerSecond: nodeBytesPerMinute / 60, OtherBytes: -schedule.GetQueuedBytes()}
+				for _, other := range schedules {
+					load.OtherBytes += other.GetQueuedBytes()
+				}
+				if len(schedule.TakeDueSegments(true, load)) > 0 {
+					queue = append(queue, schedule)
+				}
+			}
+			for end := min(doneCount+nodeBytesPerMinute/objectBytes, len(queue)); doneCount < end; doneCount++ {
+				queue[doneCount].FinishRewrite(1)
+			}
+		}
+		if elapsed := now.Sub(start); elapsed < deadline*3/4 || elapsed > deadline*15/16 {
+			t.Errorf("the rewrites of %d shards end after %s, expected shortly before the deadline of %s", shardCount, elapsed, deadline)
+		}
 	}
 }
