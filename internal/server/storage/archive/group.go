@@ -21,6 +21,9 @@ func NewUploaderGroup(config Config, checkOwnership func(ctx context.Context, st
 		config.Bucket, config.CheckOwnership = store, func(ctx context.Context) error { return checkOwnership(ctx, store) }
 		g.uploaders = append(g.uploaders, NewUploader(config))
 	}
+	if len(g.uploaders) > 1 {
+		g.uploaders[0].other, g.uploaders[1].other = g.uploaders[1], g.uploaders[0]
+	}
 	return g
 }
 

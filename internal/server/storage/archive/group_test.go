@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -67,4 +68,17 @@ func TestNewRecordsAreStoredWhileEveryReplicaRewritesTheTail(t *testing.T) {
 			t.Fatal("a chunk holds the erased payload")
 		}
 	})
+}
+
+func TestChunksDoNotWaitForSegmentsThatTheOtherStoreBlocks(t *testing.T) {
+	r := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t))
+	position := r.appendEvents((maxPendingSegmentCount + 1) * int(r.config.Store.GetSegmentLength()))
+	config := r.config
+	config.Bucket = objectstore.NewMirror(r.bucket, newMarkedBucket(t))
+	group := NewUploaderGroup(config, func(context.Context, objectstore.Bucket) error { return nil })
+	if err := group.uploaders[0].StoreThrough(t.Context(), position); err == nil {
+		t.Fatal("the chunks did not wait for the segments while both stores worked")
+	}
+	group.uploaders[1].uploadErr = objectstore.ErrUnclaimed
+	testutil.RequireNoError(t, group.uploaders[0].StoreThrough(t.Context(), position))
 }

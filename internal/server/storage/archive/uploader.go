@@ -86,6 +86,8 @@ type Status struct {
 // is taken after a slot, and is never held during I/O.
 type Uploader struct {
 	config Config
+	// other is the Uploader of the second store, or nil.
+	other *Uploader
 	// fullChunkBytes is the constant, except in tests.
 	fullChunkBytes              int
 	uploadSlot, maintenanceSlot *semaphore.Weighted
@@ -374,8 +376,13 @@ func (u *Uploader) isBackfilling() bool {
 	return u.config.Store.GetFirstPosition() > u.config.Store.GetEvictedPosition()+1
 }
 
-// isBehindSegments is false for a registry, which uploads no segment.
+// isBehindSegments is false for a registry, which uploads no segment, and while the other store fails, since each segment needs both.
 func (r *round) isBehindSegments() bool {
+	if r.other != nil {
+		if err := r.other.GetStatus().Err; err != nil && !errors.Is(err, objectstore.ErrUploadAborted) {
+			return false
+		}
+	}
 	store := r.config.Store
 	return !r.config.Shard.IsRegistry() && store.GetSyncedPosition() >= r.publishPosition()+(maxPendingSegmentCount+1)*store.GetSegmentLength()
 }
