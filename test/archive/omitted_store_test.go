@@ -58,6 +58,9 @@ func TestNodeWithoutTheSecondStoreNeitherCompactsNorJoins(t *testing.T) {
 	process := cluster.Nodes[0]
 	restartWithConfig(t, cluster, process, removeSecondStore)
 	waitForProblem(t, cluster, process.Name+" has no second_object_store")
+	testutil.RequireNoError(t, process.Wipe())
+	cluster.MustStart(process)
+	waitForProblem(t, cluster, "use an object store, but this node has no second_object_store")
 
 	for _, other := range cluster.Nodes[1:] {
 		other.Stop()

@@ -720,8 +720,10 @@ type ListReferencesResponse struct {
 	// Those of consecutive segments, from that of from_position.
 	References      [][]byte `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
 	EvictedPosition uint64   `protobuf:"varint,2,opt,name=evicted_position,json=evictedPosition,proto3" json:"evicted_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of object stores in the node's configuration. Earlier releases omit it.
+	ObjectStoreCount uint32 `protobuf:"varint,3,opt,name=object_store_count,json=objectStoreCount,proto3" json:"object_store_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListReferencesResponse) Reset() {
@@ -764,6 +766,13 @@ func (x *ListReferencesResponse) GetReferences() [][]byte {
 func (x *ListReferencesResponse) GetEvictedPosition() uint64 {
 	if x != nil {
 		return x.EvictedPosition
+	}
+	return 0
+}
+
+func (x *ListReferencesResponse) GetObjectStoreCount() uint32 {
+	if x != nil {
+		return x.ObjectStoreCount
 	}
 	return 0
 }
@@ -1240,12 +1249,13 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x15RecheckObjectResponse\"R\n" +
 	"\x15ListReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
-	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"c\n" +
+	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"\x91\x01\n" +
 	"\x16ListReferencesResponse\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\fR\n" +
 	"references\x12)\n" +
-	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\"\x8f\x01\n" +
+	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\x12,\n" +
+	"\x12object_store_count\x18\x03 \x01(\rR\x10objectStoreCount\"\x8f\x01\n" +
 	"\x0fListPinsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +

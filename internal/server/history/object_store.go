@@ -14,9 +14,9 @@ import (
 func (p RemotePeer) countObjectStores(ctx context.Context) (int, error) {
 	response, err := callPeer(ctx, p.Service.ListReferences, &api.ListReferencesRequest{Shard: string(p.Shard), FromPosition: 1})
 	if len(response.GetReferences()) > 0 || response.GetEvictedPosition() > 0 {
-		return 1, err
+		return max(1, int(response.ObjectStoreCount)), err
 	}
-	return 0, err
+	return int(response.GetObjectStoreCount()), err
 }
 
 // CheckPeersHaveNoOtherStores fails if most of the peers that answer have more than storeCount object stores. Replicas

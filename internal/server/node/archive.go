@@ -140,7 +140,7 @@ func (s *peerService) ListReferences(ctx context.Context, request *connect.Reque
 		return nil, err
 	}
 	references, evictedPosition, err := hosted.GetStore().ListReferences(request.Msg.FromPosition)
-	response := &api.ListReferencesResponse{EvictedPosition: evictedPosition}
+	response := &api.ListReferencesResponse{EvictedPosition: evictedPosition, ObjectStoreCount: uint32(hosted.GetStore().GetObjectStoreCount())}
 	for i := range references {
 		response.References = append(response.References, references[i].Encode())
 	}
