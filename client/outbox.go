@@ -79,6 +79,7 @@ type Outbox struct {
 	// That applies neither to one with a condition, nor to one that returns with another Fingerprint.
 	KeepsKeyOrder bool
 	// DropsRefusedPayloads, if set before Upload, keeps only the types and keys of a refused entry.
+	// Prune and PruneUnused then also remove the payloads of entries that were refused without it.
 	DropsRefusedPayloads bool
 	// GetOrderGroup, if set before Upload, returns the group of the entry with id, or "" for none. While a group has entries that a
 	// restore has lost, Upload stops at its queued ones with entry.CodeUnsafeChange. Enqueue those again, or call SkipLostEntries.
@@ -310,6 +311,11 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					continue
 				}
 				if record.isLost() {
+					if err := addFormerReceipt(tx, queued.ID, record); err != nil {
+						return err
+					}
+				}
+				if getFormerReceipts(tx, queued.ID) != nil {
 					pushID = pushRequeuedID
 				}
 			}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -38,8 +39,8 @@ func (o *Outbox) overwriteFreePages() {
 	}
 }
 
-// zeroFreePages overwrites the pages that earlier transactions have freed. No read transaction may
-// be open. The commit of tx syncs the file.
+// zeroFreePages overwrites the pages that earlier transactions have freed, and those after the last page in use, where
+// a failed or interrupted commit leaves its writes. No read transaction may be open. The commit of tx syncs the file.
 func zeroFreePages(tx *bbolt.Tx) (err error) {
 	file, err := os.OpenFile(tx.DB().Path(), os.O_RDWR, 0)
 	if err != nil {
@@ -50,17 +51,22 @@ func zeroFreePages(tx *bbolt.Tx) (err error) {
 	content, zeros := make([]byte, pageBytes), make([]byte, pageBytes)
 	for id := 0; ; id++ {
 		page, err := tx.Page(id)
-		if err != nil || page == nil {
+		if err != nil {
 			return err
 		}
-		if page.Type != "free" {
+		if page != nil && page.Type != "free" {
 			continue
 		}
 		offset := int64(id) * int64(pageBytes)
-		if _, err = file.ReadAt(content, offset); err == nil && !bytes.Equal(content, zeros) {
-			_, err = file.WriteAt(zeros, offset)
+		byteCount, err := file.ReadAt(content, offset)
+		if !bytes.Equal(content[:byteCount], zeros[:byteCount]) {
+			if _, err := file.WriteAt(zeros[:byteCount], offset); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}

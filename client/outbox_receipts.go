@@ -33,8 +33,8 @@ type savedRecord struct {
 }
 
 // CheckReceipts checks the outbox's receipts against the shard's current chain. An entry that a restore
-// has lost becomes refused with entry.CodeChainMismatch, and can be queued again. If the shard has
-// another ID than the outbox's, the call fails, and GetResult reports none of its entries as saved.
+// has lost becomes refused with entry.CodeChainMismatch, and can be queued again. It then gets a former
+// receipt back if a further restore has brought that back. If the shard has another ID than the outbox's, the call fails, and GetResult reports none of its entries as saved.
 //
 // If the shard answers but cannot prove a receipt, as during an outage of its object store, the call succeeds.
 // GetResult then reports that entry and the earlier ones as Unknown, until a later check has their proof.
@@ -60,6 +60,9 @@ func (u *upload) checkReceipts(ctx context.Context) error {
 	}
 	if err == nil {
 		err = u.checkDeferredReceipts(ctx)
+	}
+	if err == nil {
+		err = u.reinstateFormerReceipts(ctx)
 	}
 	u.areReceiptsConfirmed.Store(err == nil)
 	return err

@@ -3,9 +3,12 @@ package client
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // finishTimePrecision spares Enqueue a write for each saved entry of an input that is repeated often.
@@ -84,34 +87,48 @@ func pruneRuns(tx *bbolt.Tx, cutoff int64) (entryCutoff int64, err error) {
 func (o *Outbox) PruneUnused(retention time.Duration) error {
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
 		cutoff, err := pruneRuns(tx, min(time.Now().UnixMicro(), getLogTime(tx))-(retention+finishTimePrecision).Microseconds())
-		return cmp.Or(err, deleteFinished(tx, cutoff))
+		return cmp.Or(err, o.deleteFinished(tx, cutoff))
 	}))
 }
 
 // Prune is PruneUnused for the entries that were last used before cutoff, which it trusts.
 func (o *Outbox) Prune(cutoff time.Time) error {
-	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error { return deleteFinished(tx, cutoff.UnixMicro()) }))
+	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error { return o.deleteFinished(tx, cutoff.UnixMicro()) }))
 }
 
-func deleteFinished(tx *bbolt.Tx, cutoff int64) error {
+func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	records := tx.Bucket(entriesBucket)
 	var expired [][]byte
-	hasCountryRecord := false
+	hasCountryRecord, strippedRecords := false, map[string][]byte{}
 	err := records.ForEach(func(id, encoded []byte) error {
 		// GetResult and Enqueue report a damaged record.
-		if record, err := decodeOutboxRecord(id, encoded); err == nil && record.outcome != Unknown && record.finishTime < cutoff {
+		record, err := decodeOutboxRecord(id, encoded)
+		if err == nil && record.outcome != Unknown && record.finishTime < cutoff {
 			expired = append(expired, id)
-		} else if record.isInCountry {
-			hasCountryRecord = true
+			return nil
+		}
+		hasCountryRecord = hasCountryRecord || record.isInCountry
+		if o.DropsRefusedPayloads && record.outcome == Refused && !record.isLost() {
+			content, err := decodeQueued(record.data)
+			if err == nil && slices.ContainsFunc(content.Events, func(event entry.Event) bool { return len(event.Payload) > 0 }) {
+				record.data = encodeWithoutPayloads(content.Events)
+				strippedRecords[string(id)] = record.encode()
+			}
 		}
 		return nil
 	})
+	for id, encoded := range strippedRecords {
+		err = cmp.Or(err, records.Put([]byte(id), encoded))
+	}
+	if len(strippedRecords)+len(expired) > 0 {
+		o.scheduleOverwrite()
+	}
 	if !hasCountryRecord {
 		err = cmp.Or(err, tx.Bucket(shardBucket).Delete(lastCountryReceiptKey))
 	}
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
-		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket} {
+		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket, formerReceiptBucket} {
 			if bucket := tx.Bucket(name); bucket != nil {
 				err = cmp.Or(err, bucket.Delete(id))
 			}

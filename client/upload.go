@@ -294,11 +294,7 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 	defer u.scheduleOverwrite()
 	for i := range batch {
 		if u.DropsRefusedPayloads && batch[i].record.outcome == Refused {
-			events := slices.Clone(batch[i].content.Events)
-			for index := range events {
-				events[index].Payload = nil
-			}
-			batch[i].record.data = encodeUnsigned(events)
+			batch[i].record.data = encodeWithoutPayloads(batch[i].content.Events)
 		}
 	}
 	writeBatch := func(tx *bbolt.Tx) error { return putRecords(tx, batch) }

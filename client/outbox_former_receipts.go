@@ -1,0 +1,93 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// formerReceiptBucket maps an ID to the length-prefixed records that it had when restores lost it.
+// A further restore can bring any of those histories back. It is created on first use.
+var formerReceiptBucket = []byte("former receipts/1")
+
+func getFormerReceipts(tx *bbolt.Tx, id []byte) []byte {
+	if bucket := tx.Bucket(formerReceiptBucket); bucket != nil {
+		return bucket.Get(id)
+	}
+	return nil
+}
+
+// addFormerReceipt keeps the receipt of a lost record that Enqueue replaces.
+func addFormerReceipt(tx *bbolt.Tx, id []byte, lost outboxRecord) error {
+	bucket, err := tx.CreateBucketIfNotExists(formerReceiptBucket)
+	if err != nil {
+		return err
+	}
+	saved := outboxRecord{outcome: Saved, position: lost.position, chainHash: lost.chainHash, isInCountry: lost.isInCountry}
+	return bucket.Put(id, codec.AppendBytes(bytes.Clone(bucket.Get(id)), saved.encode()))
+}
+
+// listFormerReceipts returns a saved record for each former receipt of each requeued entry.
+func (o *Outbox) listFormerReceipts() (former []queuedEntry, _ error) {
+	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
+		cursor := getQueue(tx).Cursor()
+		for key, id := cursor.First(); isRequeued(key); key, id = cursor.Next() {
+			for reader := codec.NewReader(getFormerReceipts(tx, id)); reader.HasMore() && reader.GetError() == nil; {
+				// A damaged record proves nothing.
+				if record, err := decodeOutboxRecord(id, reader.ReadBytes()); err == nil {
+					former = append(former, queuedEntry{queueKey: bytes.Clone(key), id: bytes.Clone(id), record: record})
+				}
+			}
+		}
+		return nil
+	})
+	return former, o.convertError(err)
+}
+
+// reinstateFormerReceipts dequeues each requeued entry of which the current chain has a former receipt, and gives it that receipt.
+func (u *upload) reinstateFormerReceipts(ctx context.Context) error {
+	former, err := u.listFormerReceipts()
+	if err != nil {
+		return err
+	}
+	var reinstated []queuedEntry
+	heads := map[entry.ShardName]proof.Head{}
+	for _, candidate := range former {
+		receipt := candidate.record.getReceipt(u.shard)
+		if receipt.Shard == u.shard && u.writeShard != u.shard {
+			continue // The current history lacks the port's shard.
+		}
+		if _, isKnown := heads[receipt.Shard]; !isKnown {
+			if heads[receipt.Shard], err = u.client.GetConfirmedHead(ctx, receipt.Shard, 0); err != nil {
+				return err
+			}
+		}
+		if err := u.client.checkReceiptInHead(ctx, receipt, heads[receipt.Shard]); err == nil {
+			reinstated = append(reinstated, candidate)
+		} else if entry.GetCode(err) != entry.CodeChainMismatch {
+			return err
+		}
+	}
+	if len(reinstated) == 0 {
+		return nil
+	}
+	return u.convertError(u.database.Update(func(tx *bbolt.Tx) (err error) {
+		for _, saved := range reinstated {
+			saved.record.finishTime = getFinishTime(tx)
+			key := getLastReceiptKey(saved.record.isInCountry)
+			// A missing or damaged last receipt has position 0.
+			if last, _ := decodeOutboxRecord(key, tx.Bucket(shardBucket).Get(key)); last.position < saved.record.position {
+				err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved.record.encode()))
+			}
+			err = cmp.Or(err, getQueue(tx).Delete(saved.queueKey), tx.Bucket(entriesBucket).Put(saved.id, saved.record.encode()))
+		}
+		u.scheduleOverwrite()
+		return err
+	}))
+}
