@@ -35,7 +35,12 @@ func appendThroughOutbox(ctx context.Context, logClient *client.Client, options 
 	case ingest.StoppedAtInvalidEntry:
 	}
 	report.isInputUnfinished = run.StopReason != 0
-	err = report.finishOutput(err)
+	if err = report.finishOutput(err); run.StopReason == ingest.StoppedAtInvalidEntry {
+		// Either exit code would say that every line has a result, or that an upload finishes the input.
+		if exitCode := getExitCode(err); exitCode == exitRefused || exitCode == exitUnknown {
+			err = markReported(err, exitUsage)
+		}
+	}
 	return errors.Join(err, run.Close(err == nil))
 }
 

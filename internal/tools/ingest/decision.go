@@ -62,10 +62,8 @@ func decideLine(earlier evidence, assumption Assumption) verdict {
 		return verdictAmbiguous
 	case earlier.isPartial, assumption == AssumeNew && (earlier.relation != relationCurrent || earlier.isEdited):
 		return verdictNew
-	case earlier.state == entryRefused && earlier.relation == relationNone && assumption == AssumeNothing:
-		return verdictNew
-	case earlier.state != entryAccepted:
-		// The event is not in the log, so a wrong verdict can neither lose nor double it.
+	case earlier.state != entryAccepted && earlier.relation == relationCurrent:
+		// The user may move a line of its own input that is not in the log. That of another input may still be repeated.
 		return verdictRepeat
 	case assumption == AssumeRepeat, earlier.relation >= relationSameFile && !earlier.isEdited:
 		return verdictRepeat

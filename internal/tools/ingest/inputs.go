@@ -33,6 +33,8 @@ type inputRecord struct {
 	File          fileVersion `json:"file,omitzero"`
 	// StopID is the chain ID of the ambiguous line, if State is runStopped.
 	StopID []byte `json:"stop_id,omitempty"`
+	// IsReadToEnd reports that the latest run queued all of the input before it failed, so that a retry has no further line.
+	IsReadToEnd bool `json:"is_read_to_end,omitempty"`
 	// MayBeEdited reports that a line was refused, or that the user has called another version a repeat.
 	MayBeEdited bool `json:"may_be_edited,omitempty"`
 	// Adopted are other inputs of which the user has called this one a repeat.
@@ -40,9 +42,9 @@ type inputRecord struct {
 
 	id inputID
 	// The other fields summarize its entries.
-	entryCount            uint64
-	bestState             entryState
-	hasRefused, hasQueued bool
+	entryCount                     uint64
+	bestState                      entryState
+	hasRefused, hasQueued, hasLost bool
 }
 
 // isUnfinished reports whether the user has a reason to send a corrected copy of the input.
@@ -51,6 +53,31 @@ func (r *inputRecord) isUnfinished() bool {
 		return r.hasRefused || r.hasQueued
 	}
 	return r.State != runSucceeded
+}
+
+// retryReason is why the user may send an input again. A run that fits several inputs repeats one with the highest value.
+type retryReason uint8
+
+const (
+	reasonNone retryReason = iota
+	// reasonFailed means that a run without input can finish the input too.
+	reasonFailed
+	// reasonInterrupted means that the input may have lines that the outbox has not seen.
+	reasonInterrupted
+	// reasonLost means that a restore has lost entries of the input.
+	reasonLost
+)
+
+func (r *inputRecord) getRetryReason() retryReason {
+	switch {
+	case r.hasLost:
+		return reasonLost
+	case !r.isUnfinished():
+		return reasonNone
+	case r.IsReadToEnd:
+		return reasonFailed
+	}
+	return reasonInterrupted
 }
 
 // inputTable holds the inputs of one outbox.
@@ -129,6 +156,7 @@ func (t *inputTable) summarizeEntries() error {
 		record, state := t.records[id], getEntryState(stored)
 		record.entryCount, record.bestState = max(record.entryCount, count), max(record.bestState, state)
 		record.hasRefused, record.hasQueued = record.hasRefused || state == entryRefused, record.hasQueued || stored.Outcome == client.Unknown
+		record.hasLost = record.hasLost || stored.IsLost
 	})
 	if err != nil {
 		return err

@@ -28,6 +28,14 @@ type matcher struct {
 	awaitedStopID []byte
 	// isInputComplete reports that no batch follows the current one.
 	isInputComplete bool
+	// isRepeatExplained reports that the run begins like its own input, which is reason enough for AssumeRepeat.
+	// That assumption then says nothing about the lines of other inputs, except at answeredStopID.
+	isRepeatExplained bool
+	// previousInput is that of the previous run. answeredStopID is its StopID, if it stopped and this run has AssumeRepeat.
+	previousInput  *inputRecord
+	answeredStopID []byte
+	// equalInputs are those that the run may repeat under AssumeRepeat, by its lines so far. See followEqualInputs.
+	equalInputs []*inputRecord
 	// suspects are the other inputs of which this one may be a corrected copy.
 	suspects []inputID
 	// candidates maps an event's fingerprint to the earlier entries that have it. It is nil until an entry's chain ID is unknown.
@@ -81,11 +89,19 @@ func (m *matcher) findEarlierInput(entries []Entry) (_ *inputRecord, _ relation,
 // selectInput sets m.input from the run's first entries. It calls confirmReceipts before it relies on a receipt.
 func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 	earlier, relation, newID := m.findEarlierInput(entries)
-	if earlier != nil && m.assumption == AssumeNothing {
+	if earlier != nil && m.assumption != AssumeNew {
 		confirmReceipts()
 	}
 	if err := m.inputs.summarizeEntries(); err != nil {
 		return err
+	}
+	if m.previousInput = m.inputs.latest; m.assumption == AssumeRepeat && m.previousInput.State == runStopped {
+		m.answeredStopID = m.previousInput.StopID
+	}
+	if earlier != nil && m.assumption == AssumeRepeat && (relation == relationNone || relation == relationCurrent) {
+		if m.equalInputs = m.listEqualInputs(entries); len(m.equalInputs) > 0 {
+			earlier, relation = m.equalInputs[0], relationNone
+		}
 	}
 	if earlier != nil && m.inputs.records[earlier.id] != nil {
 		found := evidence{relation: relation, state: earlier.bestState}
@@ -105,19 +121,19 @@ func (m *matcher) selectInput(entries []Entry, confirmReceipts func()) error {
 		case verdictNew:
 		}
 	}
+	m.isRepeatExplained = m.input != nil && !m.differsFromInput(entries, m.input)
 	// A retry or a grown file continues its own input, which the user may have declared distinct from the others with its first line.
-	isContinuation := m.input != nil && (m.input.State == runOpen || m.input.State == runSucceeded && relation == relationLongerFile) &&
-		!m.differsFromInput(entries, m.input)
+	isContinuation := m.isRepeatExplained && (m.input.getRetryReason() != reasonNone || relation == relationLongerFile)
 	if m.input == nil {
 		m.input = m.inputs.createRecord(newID)
 	}
-	m.input.RunNumber, m.input.State, m.input.FirstLineHash, m.input.File = m.inputs.latest.RunNumber+1, runOpen, hashFirstLine(entries[0]), m.source.fileVersion
-	m.inputs.latest, m.isChanged = m.input, true
+	m.input.FirstLineHash = hashFirstLine(entries[0])
+	m.activateInput(m.input)
 	for _, id := range slices.Sorted(maps.Keys(m.inputs.records)) {
 		other := m.inputs.records[id]
 		isSuspect := other.isUnfinished()
 		if m.assumption == AssumeRepeat && other.FirstLineHash == m.input.FirstLineHash {
-			isSuspect = !isContinuation
+			isSuspect = !isContinuation || other.getRetryReason() != reasonNone
 		}
 		if isSuspect {
 			m.suspects = append(m.suspects, id)
@@ -140,6 +156,10 @@ func (m *matcher) hasRecord(id []byte) bool {
 // assignID returns the outbox ID of the input's next entry, and whether an earlier run has used it.
 func (m *matcher) assignID(input Entry, fingerprints []byte) (id []byte, isRepeat bool, _ error) {
 	m.chain.addEntry(input)
+	if ambiguousID := m.followEqualInputs(); ambiguousID != nil {
+		m.recordStop()
+		return nil, false, m.newAmbiguityError(ambiguousID, evidence{})
+	}
 	if id = m.chain.encodeID(m.input.id); bytes.Equal(id, m.awaitedStopID) {
 		m.awaitedStopID = nil
 	}
@@ -171,10 +191,13 @@ func (m *matcher) findRepeatedEntry(fingerprints []byte) (*candidate, error) {
 		for _, earlier := range m.candidates[key] {
 			input, _, _ := parseID(earlier.id)
 			found := evidence{state: earlier.state, isEdited: !m.input.MayBeEdited, isPartial: !bytes.Equal(earlier.fingerprints, fingerprints)}
+			assumption := m.assumption
 			if m.isOwnInput(input) {
 				found.relation = relationCurrent
+			} else if assumption == AssumeRepeat && m.isRepeatExplained && !m.isAtAnsweredStop() {
+				assumption = AssumeNothing
 			}
-			switch verdict := decideLine(found, m.assumption); {
+			switch verdict := decideLine(found, assumption); {
 			case m.isTaken[maphash.Bytes(m.seed, earlier.id)] || verdict == verdictNew && !found.isPartial:
 				// Without this, equal lines would take quadratic time.
 				if earlier == m.candidates[key][0] {
@@ -189,9 +212,14 @@ func (m *matcher) findRepeatedEntry(fingerprints []byte) (*candidate, error) {
 		}
 	}
 	if ambiguityErr != nil {
-		m.input.State, m.input.StopID, m.isChanged = runStopped, m.chain.encodeID(m.input.id), true
+		m.recordStop()
 	}
 	return nil, ambiguityErr
+}
+
+// recordStop lets the next run's assumption apply to the chain's latest line.
+func (m *matcher) recordStop() {
+	m.input.State, m.input.StopID, m.isChanged = runStopped, m.chain.encodeID(m.input.id), true
 }
 
 func (m *matcher) isOwnInput(input inputID) bool {
@@ -247,6 +275,8 @@ func (m *matcher) newAmbiguityError(earlierID []byte, found evidence) error {
 	state := "is queued or unconfirmed"
 	if earlier, _ := m.outbox.GetResult(earlierID); earlier.Outcome == client.Saved {
 		state = fmt.Sprintf("is saved at position %d of %s", earlier.Receipt.Position, earlier.Receipt.Shard)
+	} else if earlier.Outcome == client.Refused {
+		state = "was refused, or lost in a restore"
 	}
 	repeatAdvice := "run the command again with --assume-repeat"
 	if found.isPartial {

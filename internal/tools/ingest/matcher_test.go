@@ -14,6 +14,17 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
+func TestEntryOfAnotherInputIsAmbiguousInEveryState(t *testing.T) {
+	t.Parallel()
+	for state := range entryAccepted + 1 {
+		for _, relation := range []relation{relationNone, relationLongerFile} {
+			if verdict := decideLine(evidence{relation: relation, state: state}, AssumeNothing); verdict != verdictAmbiguous {
+				t.Errorf("verdict %d for state %d and relation %d, expected %d", verdict, state, relation, verdictAmbiguous)
+			}
+		}
+	}
+}
+
 func TestNoVerdictOnAnAcceptedEntryIsAGuess(t *testing.T) {
 	t.Parallel()
 	for relation := range relationCurrent + 1 {

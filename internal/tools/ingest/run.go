@@ -119,6 +119,8 @@ func (r *Run) Close(hasSucceeded bool) error {
 		if err := r.matcher.inputs.recordSuccess(r.matcher.input != nil); err != nil {
 			r.report.PrintNotice("warning: the end of this run was not recorded, so any of its lines will be ambiguous in a later input: %v", err)
 		}
+	} else if input := r.matcher.input; input != nil && input.IsReadToEnd {
+		_ = r.matcher.inputs.storeRecord(input) // Otherwise a later run takes the input for an interrupted one, and asks more often.
 	}
 	return r.outbox.Close()
 }
@@ -161,6 +163,8 @@ func (r *Run) AppendInput(ctx context.Context, inputs iter.Seq[Entry]) (err erro
 		return newMissedStopError()
 	case !r.hasInput:
 		err = r.uploadQueue(ctx)
+	case r.matcher.input != nil && r.StopReason == 0:
+		r.matcher.finishInput()
 	}
 	// This follows the input, which thereby counts as used. The results stand, also if the disk is too full for it.
 	if pruneErr := r.outbox.PruneUnused(OutboxRetention + max(time.Since(startTime), 0)); pruneErr != nil {

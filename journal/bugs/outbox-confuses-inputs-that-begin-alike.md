@@ -1,0 +1,24 @@
+# An outbox confuses inputs that begin alike
+
+**Found by** independent model-run tests of writers, consumers and clients.
+
+**Symptom.** With truthful flags:
+
+- After a restore, a new `gate_in` took the place of an equal lost one, so three scans gave two events.
+- A piped repeat of a refused release was appended as a new line, after a later hold.
+- The advised `--assume-repeat` of `[in, out]` continued a later input `[in]`, and appended `out` twice.
+- The advised retry of an interrupted `[out, in]` took `in` for a line of an earlier input, and dropped it.
+
+**Cause.** `decideLine` guessed for lost and refused entries, since it assumed that their input is never repeated. And `--assume-repeat` was applied to every unfinished input, and to the latest with the run's first line, although it does not say which input is repeated.
+
+**Fix.** A line that equals one of another input is ambiguous in every state. Under `--assume-repeat` the matcher follows all inputs that have the run's lines so far. It stops where one has the next line and another may continue with an equal one.
+If the run begins like a known input, the flag covers no other input, except at the line where the previous run stopped.
+
+Choosing one input at the start, by the reason for its retry, failed 23 of 200 seeds of the model: a success then finished the wrong input. So an input's state changes only once the run can be no other's.
+
+One guess remains. An input that was read to its end continues only if it was the previous run's. Otherwise every retry of `[in, out]` would stop for as long as an offline `[in]` is remembered.
+A pipe whose source ended early must therefore be repeated before an equal, longer input. Lines with an `id` have no such case.
+
+**Tests.** `TestLogHasEachEventOnceAfterRetriesInAnyOrder` is the model; 3,000 seeds passed once. The four cases are `TestNewLineIsNotTakenForALostOne`, `TestPipedRepeatOfARefusedLineDoesNotFollowALaterEvent`, `TestRepeatThatFitsTwoUnfinishedInputsStops` and `TestRetryOfAnInterruptedInputTakesNoLineOfAnotherInput`.
+
+**Cost.** More stops with exit code 2 for lines without an `id`. One more member in an input's record, and one lookup for each line and each input that still fits.
