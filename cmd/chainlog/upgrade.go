@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -26,14 +27,15 @@ func newUpgradeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "upgrade", Short: "Show or raise a country's feature level"}
 	command.AddCommand(&cobra.Command{
 		Use:     "status COUNTRY",
-		Short:   "Print each node's version, the feature level, and the clients that are too old",
+		Short:   "Print each node's and witness's version, the feature level, and the clients that are too old",
 		Example: "  chainlog upgrade status nl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    newRunner((*operator.Operator).GetUpgradeStatus),
 	}, &cobra.Command{
 		Use:   "finalize COUNTRY",
 		Short: "Raise the feature level to this program's",
-		Long: `Needs every node to answer and to support the level, and waits until none has records to scan. It cannot be undone: afterwards,
+		Long: `Needs every node to answer and to support the level, and waits until none has records to scan.
+A witness on another country's node must support it too, if it answers. It cannot be undone: afterwards,
 nodes refuse the clients, views and nodes that lack the level with unsupported_version. 'chainlog upgrade status' lists them.`,
 		Example: "  chainlog upgrade finalize nl",
 		Args:    cobra.ExactArgs(1),
@@ -45,7 +47,7 @@ nodes refuse the clients, views and nodes that lack the level with unsupported_v
 func (app *application) printUpgradeStatus(status operator.UpgradeStatus) {
 	app.printJSON(status)
 	rows := [][]string{{"NODE", "VERSION", "HIGHEST LEVEL", "RECORDS TO SCAN"}}
-	for _, node := range status.Nodes {
+	for _, node := range slices.Concat(status.Nodes, status.Witnesses) {
 		if node.IsReachable {
 			rows = append(rows, []string{node.Name, cmp.Or(node.Version, "not reported"), fmt.Sprint(node.MaxFeatureLevel), fmt.Sprint(node.UnscannedCount)})
 		} else {

@@ -166,11 +166,19 @@ func (c *consent) acceptUnambiguous(used []*candidate, isAccepted map[*candidate
 	initial := slices.DeleteFunc(slices.Clone(c.candidates), func(other *candidate) bool {
 		return !other.allowsEntries() || len(used) > 0 && other.assignedAt > used[0].firstUse
 	})
+	isAcceptable := func(first, current *candidate) bool {
+		// A port lacks the grants that were pruned before its split, so an inherited one may not be the key's first.
+		return isAccepted[first] || current.issued.subject == first.issued.subject && (!first.isInherited || c.isAssignedByOperator(current))
+	}
+	// Writers below feature level 2 expect that a key which has never signed starts from its first live grant.
+	firstLiveIndex := -1
+	if c.allowsNewIssuer && len(used) == 0 {
+		firstLiveIndex = slices.IndexFunc(initial, func(other *candidate) bool { return other.isLive })
+	}
 	// A stranger can add any number of equal candidates.
 	hasRival := map[[2]assignment]bool{}
 	for _, current := range initial {
-		// A port lacks the grants that were pruned before its split, so an inherited one may not be the key's first.
-		if first := initial[0]; !isAccepted[first] && (current.issued.subject != first.issued.subject || first.isInherited && !c.isAssignedByOperator(current)) {
+		if !isAcceptable(initial[0], current) && (firstLiveIndex < 0 || !isAcceptable(initial[firstLiveIndex], current)) {
 			continue
 		}
 		origin := [2]assignment{current.assigned.getOrigin(), current.issued.getOrigin()}

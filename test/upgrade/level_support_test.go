@@ -16,11 +16,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// startSpareNode adds node nl-4, which holds no replica, and runs it with executable.
-func startSpareNode(t *testing.T, cluster *harness.Cluster, executable string) *devcluster.Process {
-	const name = "nl-4"
-	cluster.MustRun("", "node", "add", "nl", name, "--address", testutil.Must(cluster.Ports.AllocateAddress()), "--failure-domain", name)
-	directory := filepath.Join(cluster.Directory, "nl", name)
+// startSpareNode adds node 4 to country, which holds no replica, and runs it with executable.
+func startSpareNode(t *testing.T, cluster *harness.Cluster, country, executable string) *devcluster.Process {
+	name := country + "-4"
+	cluster.MustRun("", "node", "add", country, name, "--address", testutil.Must(cluster.Ports.AllocateAddress()), "--failure-domain", name)
+	directory := filepath.Join(cluster.Directory, country, name)
 	configPath := filepath.Join(directory, provision.NodeConfigFileName)
 	var settings map[string]any
 	testutil.RequireNoError(t, json.Unmarshal(testutil.Must(os.ReadFile(configPath)), &settings))
@@ -36,7 +36,7 @@ func TestNodesRefuseAFeatureLevelThatANodeMayNotSupport(t *testing.T) {
 	t.Parallel()
 	previous := buildRelease(t, previousRelease)
 	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
-	spare := startSpareNode(t, cluster, previous)
+	spare := startSpareNode(t, cluster, "nl", previous)
 	raiseLevel := func(ctx context.Context) error {
 		_, err := cluster.Client.Configure(ctx, "nl", entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
 		return err

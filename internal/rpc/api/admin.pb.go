@@ -95,6 +95,8 @@ type GetStatusResponse struct {
 	// True from a start on a new or damaged disk until a majority of the registry
 	// has answered. The node cannot found a shard that is created meanwhile.
 	IsAwaitingRegistry bool `protobuf:"varint,9,opt,name=is_awaiting_registry,json=isAwaitingRegistry,proto3" json:"is_awaiting_registry,omitempty"`
+	// Always true. Release c66c6c60ddc0 moves no replica to a node without it.
+	SupportsSpellings bool `protobuf:"varint,10,opt,name=supports_spellings,json=supportsSpellings,proto3" json:"supports_spellings,omitempty"`
 	// The version of the node's program, and the highest feature level that it supports.
 	Version         string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	MaxFeatureLevel uint32 `protobuf:"varint,41,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
@@ -209,6 +211,13 @@ func (x *GetStatusResponse) GetStoredShards() []string {
 func (x *GetStatusResponse) GetIsAwaitingRegistry() bool {
 	if x != nil {
 		return x.IsAwaitingRegistry
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetSupportsSpellings() bool {
+	if x != nil {
+		return x.SupportsSpellings
 	}
 	return false
 }
@@ -1932,7 +1941,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\x94\x06\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xbd\x06\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
@@ -1945,7 +1954,9 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
 	"\rstored_shards\x18\b \x03(\tR\fstoredShards\x120\n" +
-	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12\x18\n" +
+	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12-\n" +
+	"\x12supports_spellings\x18\n" +
+	" \x01(\bR\x11supportsSpellings\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12*\n" +
 	"\x11max_feature_level\x18) \x01(\rR\x0fmaxFeatureLevel\x12#\n" +
 	"\rfeature_level\x18* \x01(\rR\ffeatureLevel\x12F\n" +
@@ -1953,8 +1964,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStore\x12:\n" +
 	"\x17has_second_object_store\x18. \x01(\bH\x00R\x14hasSecondObjectStore\x88\x01\x01\x129\n" +
 	"\x19has_writable_object_store\x188 \x01(\bR\x16hasWritableObjectStoreB\x1a\n" +
-	"\x18_has_second_object_storeJ\x04\b\n" +
-	"\x10\v\"n\n" +
+	"\x18_has_second_object_store\"n\n" +
 	"\x0eOutdatedClient\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +

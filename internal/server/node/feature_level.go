@@ -34,10 +34,10 @@ func (n *Node) checkNodeSupport(ctx context.Context, nodes []entry.Node, level e
 	return err
 }
 
-// addVersions sets the fields of response that `upgrade status` reads.
+// addVersions sets the fields of response that say what this program supports.
 func (n *Node) addVersions(response *api.GetStatusResponse, caller transport.Peer) {
 	response.Version, response.MaxFeatureLevel = buildversion.GetVersion(), uint32(entry.LatestFeatureLevel)
-	response.FeatureLevel = uint32(n.levelGate.GetRequiredLevel())
+	response.FeatureLevel, response.SupportsSpellings = uint32(n.levelGate.GetRequiredLevel()), true
 	if !n.registry.HasPermission(caller.PublicKey, entry.PermissionConfigure, n.env.RegistryClock.GetLatestTime()) {
 		return
 	}

@@ -5,8 +5,10 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"fmt"
+	"net"
 	"net/url"
 	"strconv"
 	"strings"
@@ -21,6 +23,8 @@ import (
 const MaxWitnesses = registry.MaxWitnesses
 
 const (
+	// nodeNamePrefix starts the name of a node's Service.
+	nodeNamePrefix = "chainlog-witness/"
 	// servicePath is the path of a node's Service.
 	servicePath       = "/witness"
 	addCheckpointPath = "/add-checkpoint"
@@ -33,8 +37,17 @@ const (
 // DescribeNode returns the witness that a node of country is if it runs a Service.
 func DescribeNode(country string, node entry.Node) entry.Witness {
 	return entry.Witness{
-		Name: "chainlog-witness/" + country + "/" + node.Name, PublicKey: node.PublicKey, URL: "https://" + node.Address + servicePath,
+		Name: nodeNamePrefix + country + "/" + node.Name, PublicKey: node.PublicKey, URL: "https://" + node.Address + servicePath,
 	}
+}
+
+// FindNodeAddress returns the host and port of a witness that is named like a result of DescribeNode, or false for any other.
+func FindNodeAddress(witness entry.Witness) (address string, isNode bool) {
+	parsed, err := url.Parse(witness.URL)
+	if err != nil || !strings.HasPrefix(witness.Name, nodeNamePrefix) {
+		return "", false
+	}
+	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443")), true
 }
 
 // ValidateURL checks that text can be the prefix of an add-checkpoint endpoint.

@@ -33,6 +33,8 @@ type UpgradeStatus struct {
 	PendingFixes    []string         `json:"pending_fixes"`
 	Nodes           []NodeVersion    `json:"nodes"`
 	OutdatedClients []OutdatedClient `json:"outdated_clients"`
+	// Witnesses are those that are other countries' nodes. Only GetUpgradeStatus asks them.
+	Witnesses []NodeVersion `json:"witnesses,omitempty"`
 }
 
 // NodeVersion is the program that a node runs.
@@ -53,13 +55,15 @@ type OutdatedClient struct {
 	FeatureLevel entry.FeatureLevel `json:"feature_level"`
 }
 
-// GetUpgradeStatus asks every node of the country.
+// GetUpgradeStatus asks every node of the country, and the nodes that are its witnesses.
 func (o *Operator) GetUpgradeStatus(ctx context.Context) (UpgradeStatus, error) {
 	cluster, err := fetchCountryState(ctx, o.Client, o.Country)
 	if err != nil {
 		return UpgradeStatus{}, err
 	}
-	return cluster.getUpgradeStatus(), nil
+	status := cluster.getUpgradeStatus()
+	status.Witnesses = fetchWitnessVersions(ctx, cluster.registry.ListWitnesses())
+	return status, nil
 }
 
 func (s *clusterState) getUpgradeStatus() UpgradeStatus {
@@ -117,7 +121,7 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 		if status, err = o.GetUpgradeStatus(ctx); err != nil || status.FeatureLevel >= entry.LatestFeatureLevel {
 			return "", err
 		}
-		if err := status.checkNodeSupport(); err != nil {
+		if err := cmp.Or(status.checkNodeSupport(), status.checkWitnessSupport()); err != nil {
 			return "", err
 		}
 		for _, node := range status.Nodes {
@@ -139,7 +143,9 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 		if err != nil {
 			return "", err
 		}
+		witnesses := status.Witnesses
 		status = cluster.getUpgradeStatus()
+		status.Witnesses = witnesses
 		for _, report := range cluster.reports {
 			if report.MaxFeatureLevel >= uint32(entry.LatestFeatureLevel) && report.FeatureLevel < uint32(entry.LatestFeatureLevel) {
 				return "node " + report.NodeName + " to apply the feature level", nil
