@@ -14,6 +14,7 @@ Keys are normalized as before, because replicas admit keys by that function.
 **Tests.** `TestCheckOfEventsMatchesTheSharedVectors`, `TestUnambiguousSpellingsGiveTheSameFacts`, `TestDocumentIsRefusedForWhatTheRulesWouldMisread`,
 `TestEventThatTheCustodyRulesWouldMisreadIsNotSigned`, `TestProxyRefusesAnEventThatTheCustodyRulesWouldMisread`, `unreadable_members.txtar` and `payload.test.ts`.
 `TestLotStaysInAContainerUntilAllOfItIsUnpacked` now stores its negative quantity directly, since a document with one is refused.
+The documents of `bench` named a possessing party without an `eventTime`, which the view ignored. They now name an owning party, so the view does the same work.
 
 **Cost.** The custody view is version 7, and stored events with those spellings now count as written. A writer parses each JSON payload that may have such a member.
 Programs that sent ambiguous input get `invalid_argument`. Entries that an outbox had queued are still sent. No verdict changes.

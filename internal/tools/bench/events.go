@@ -82,10 +82,10 @@ func (s *eventSource) fillEvent(event *entry.Event, keyIndex uint64) {
 	_, _ = s.bytes.Read(event.Payload)
 }
 
-// appendDocument appends a JSON event of about size bytes.
+// appendDocument appends a JSON event of about size bytes. It hands nothing over, and so needs no eventTime.
 func (s *eventSource) appendDocument(buffer []byte, eventType string, size int) []byte {
 	buffer = append(append(buffer, `{"type":"ObjectEvent","action":"OBSERVE","bizStep":"`...), eventType...)
-	buffer = append(buffer, `","destinationList":[{"type":"possessing_party","destination":"https://id.gs1.org/417/`...)
+	buffer = append(buffer, `","destinationList":[{"type":"owning_party","destination":"https://id.gs1.org/417/`...)
 	buffer = strconv.AppendUint(buffer, 4e12+s.random.Uint64N(partyCount), 10)
 	var identifier [16]byte
 	_, _ = s.bytes.Read(identifier[:])
