@@ -59,6 +59,8 @@ func (h ErasedHold) DescribeChange() string {
 type holdCheck struct {
 	client    *Client
 	removable RemovableHolds
+	// checksAgain reports that the tombstones go to AppendErasure, which checks what their conditions omit.
+	checksAgain bool
 	// namedShards are those that the erasure names.
 	namedShards []entry.ShardName
 

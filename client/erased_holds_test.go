@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,10 +25,10 @@ func TestLibraryErasesAHeldKeyOnlyIfTheHoldIsNamed(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
-func TestTombstoneThatWouldWatchTooManyContainersIsHalved(t *testing.T) {
+// startClusterWithLots returns the administrator's client of a cluster in which each of lots is in containerCount containers.
+func startClusterWithLots(t *testing.T, containerCount int, lots ...[]byte) (*fakecluster.Cluster, *client.Client) {
 	t.Parallel()
-	const containerCount = entry.MaxWatchedKeys/2 + 1
-	cluster, lots := fakecluster.Start(t, 1), [][]byte{[]byte("first"), []byte("second")}
+	cluster := fakecluster.Start(t, 1)
 	var events []entry.Event
 	for _, lot := range lots {
 		for index := range containerCount {
@@ -35,12 +36,34 @@ func TestTombstoneThatWouldWatchTooManyContainersIsHalved(t *testing.T) {
 				`{"type":"AggregationEvent","action":"ADD","eventTime":"2020-01-01T00:00:00Z","parentID":"%[1]s-%[2]d","childQuantityList":[{"epcClass":%[1]q}]}`, lot, index)))
 		}
 	}
+	writer := cluster.Log.AddWriter("packer", entry.PermissionAppend)
 	for part := range slices.Chunk(events, entry.MaxEvents) {
-		cluster.Log.Admin.AppendEvents(part...)
+		writer.AppendEvents(part...)
 	}
-	tombstones := testutil.Must(cluster.NewClient(cluster.Country.AdminSigner).PlanErasure(t.Context(), shard, lots...))
+	return cluster, cluster.NewClient(cluster.Country.AdminSigner)
+}
+
+func TestTombstoneThatWouldWatchTooManyContainersIsHalved(t *testing.T) {
+	const containerCount = entry.MaxWatchedKeys/2 + 1
+	lots := [][]byte{[]byte("first"), []byte("second")}
+	_, admin := startClusterWithLots(t, containerCount, lots...)
+	tombstones := testutil.Must(admin.PlanErasure(t.Context(), shard, lots...))
 	requireEqual(t, "count of tombstones", len(tombstones), len(lots))
 	for _, content := range tombstones {
 		requireEqual(t, "count of watched keys", len(content.Tombstone.Condition.WatchedKeyHashes), containerCount)
 	}
+}
+
+func TestKeyInMoreContainersThanAConditionCoversIsCheckedAgain(t *testing.T) {
+	cluster, admin := startClusterWithLots(t, entry.MaxWatchedKeys+1, []byte("lot"))
+	_, err := admin.PlanErasure(t.Context(), shard, []byte("lot"))
+	testutil.RequireCode(t, err, entry.CodeLimitExceeded)
+	plans := testutil.Must(admin.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{shard}, Keys: []string{"lot"}}))
+	customs := cluster.Log.AddWriter("customs", entry.PermissionAppend)
+	// The fake nodes ignore conditions, so only a second check can refuse the tombstone.
+	customs.AppendEvent("customs_hold", "lot-7", "")
+	testutil.RequireCode(t, admin.AppendErasure(t.Context(), &plans[0])[0].Err, entry.CodeUnsafeChange)
+	customs.AppendEvent("customs_release", "lot-7", "")
+	result := admin.AppendErasure(t.Context(), &plans[0])[0]
+	testutil.RequireNoError(t, errors.Join(result.Err, result.CheckErr))
 }

@@ -24,11 +24,13 @@ func (h *holdCheck) newTombstones(ctx context.Context, shard entry.ShardName, ta
 	for parts := slices.Collect(slices.Chunk(targets, entry.MaxTargets)); len(parts) > 0; {
 		part := parts[0]
 		condition, err := h.newCondition(ctx, shard, part, position, report)
-		if half := getHalfSize(part); entry.GetCode(err) == entry.CodeLimitExceeded && half < len(part) {
+		if err != nil {
+			return nil, err
+		} else if half := getHalfSize(part); isFullCondition(condition) && half < len(part) {
 			parts = slices.Replace(parts, 0, 1, part[:half], part[half:])
 			continue
-		} else if err != nil {
-			return nil, err
+		} else if isFullCondition(condition) && !h.checksAgain {
+			return nil, entry.Errorf(entry.CodeLimitExceeded, "a key is in %d or more containers, which no condition covers; use PlanErasureRequest", entry.MaxWatchedKeys)
 		}
 		parts, tombstones = parts[1:], append(tombstones, entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: part, Condition: condition}})
 	}
@@ -45,7 +47,7 @@ func getHalfSize(targets []entry.Target) int {
 }
 
 // newCondition returns the condition that no key which decides the holds of targets has an event in shard after position.
-// It is nil if there is no such key, or below entry.FeatureLevelRecordedFacts.
+// It watches up to entry.MaxWatchedKeys of them. It is nil if there is no such key, or below entry.FeatureLevelRecordedFacts.
 func (h *holdCheck) newCondition(ctx context.Context, shard entry.ShardName, targets []entry.Target, position uint64, report holdReport) (*entry.ErasureCondition, error) {
 	if isConditional, err := h.isConditional(ctx, shard); err != nil || !isConditional {
 		return nil, err
@@ -66,11 +68,14 @@ func (h *holdCheck) newCondition(ctx context.Context, shard entry.ShardName, tar
 	}
 	if !hasWholeKey && len(isWatched) == 0 {
 		return nil, nil
-	} else if len(isWatched) > entry.MaxWatchedKeys {
-		return nil, entry.Errorf(entry.CodeLimitExceeded, "the %d targets of one tombstone are in %d containers, expected at most %d", len(targets), len(isWatched), entry.MaxWatchedKeys)
 	}
 	watched := slices.SortedFunc(maps.Keys(isWatched), func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
-	return &entry.ErasureCondition{Position: position, WatchedKeyHashes: watched}, nil
+	return &entry.ErasureCondition{Position: position, WatchedKeyHashes: watched[:min(len(watched), entry.MaxWatchedKeys)]}, nil
+}
+
+// isFullCondition reports whether a result of newCondition may omit keys.
+func isFullCondition(condition *entry.ErasureCondition) bool {
+	return condition != nil && len(condition.WatchedKeyHashes) == entry.MaxWatchedKeys
 }
 
 // isConditional is supportsErasureConditions, with one answer for the whole erasure.
@@ -87,7 +92,7 @@ func (h *holdCheck) isConditional(ctx context.Context, shard entry.ShardName) (_
 }
 
 // listUncoveredTargets returns the targets of tombstone whose holds can change without a failure of its condition:
-// by an event in another shard, or by any if shard has no conditions. h may be nil.
+// by an event in another shard or past the limit of watched keys, or by any if shard has no conditions. h may be nil.
 func (h *holdCheck) listUncoveredTargets(shard entry.ShardName, tombstone *entry.Tombstone) []entry.Target {
 	if h == nil {
 		return nil
@@ -99,7 +104,7 @@ func (h *holdCheck) listUncoveredTargets(shard entry.ShardName, tombstone *entry
 			return false
 		}
 		row := h.rows[rowAddress{shard, target.KeyHash}]
-		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && len(h.coveredShards) == 1
+		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && len(h.coveredShards) == 1 && !isFullCondition(tombstone.Condition)
 	})
 }
 

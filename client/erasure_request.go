@@ -65,7 +65,9 @@ func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]Er
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	return plans, addHolds(ctx, c.newHoldCheck(r.Shards, r.RemovableHolds), plans)
+	check := c.newHoldCheck(r.Shards, r.RemovableHolds)
+	check.checksAgain = true
+	return plans, addHolds(ctx, check, plans)
 }
 
 // AppendErasure appends the tombstones of a result of PlanErasureRequest, as AppendTombstones does. Where no condition

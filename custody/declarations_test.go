@@ -93,6 +93,20 @@ func TestDeclarationWithdrawsExactOrUniqueMatches(t *testing.T) {
 	}
 }
 
+func TestStoredCorrectionOfOnlyTheTransactionsNamesTheHolder(t *testing.T) {
+	c, original := newTester(t), formatTransactions("a", "b", "c")
+	for _, members := range []string{original, original + errorDeclaration, formatTransactions("a", "b")} {
+		c.appendStoredEPCIS(1, members)
+	}
+	// The payloads under the first key tell the correction from a repeat.
+	c.requireHolder("a", "buyer")
+	var err error
+	if holder := c.getShipment("b").Holder; holder != "buyer" {
+		err = fmt.Errorf("the holder is %q, expected buyer", holder)
+	}
+	testutil.ExpectFailure(t, `the holder is ""`, err)
+}
+
 func TestUncertainPackingsKeepHoldsAndHideHolders(t *testing.T) {
 	for _, members := range []string{formatPacking("ADD", "urn:crate", "box"), formatPacking("DELETE", "urn:tote", "box"), formatPacking("DELETE", "urn:tote", "")} {
 		c := newTester(t)

@@ -96,7 +96,7 @@ func (c *Client) getService(ctx context.Context, address string, shard entry.Sha
 		return nil, err
 	}
 	target := transport.Target{Address: address, PublicKey: key}
-	service := transport.NewViewClient(transport.NewHTTPClient(c.Log.GetCertificate(), target), target.GetURL())
+	service := newServiceClient(transport.NewHTTPClient(c.Log.GetCertificate(), target), target.GetURL())
 	c.services.Store(viewShard{address, shard}, service)
 	return service, nil
 }
