@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 )
 
 // commitMetadata is what each commit of the rows in shared memory records about the table.
@@ -19,8 +19,10 @@ import (
 type commitMetadata struct {
 	tablePosition
 	expiredThrough int64
-	// hasOpenStubs reports that the rows omit content on behalf of a later tombstone. Only the stubTracker can check that.
-	hasOpenStubs bool
+	// hasOpenStubs reports that the rows omit content on behalf of later tombstones. lastCitedPosition
+	// is that of the last of them, or 0 in a commit of release 9733fbdfae7e.
+	hasOpenStubs      bool
+	lastCitedPosition uint64
 }
 
 func (t *table) encodeMetadata(rowCount int) (encoded rowfile.Metadata) {
@@ -28,7 +30,7 @@ func (t *table) encodeMetadata(rowCount int) (encoded rowfile.Metadata) {
 	for _, value := range [...]uint64{t.position, t.eventCount, t.lastCheckpoint, t.lastErasure, uint64(t.expiredThrough), uint64(rowCount)} {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
-	codec.AppendBool(buffer, !t.stubs.isEmpty())
+	binary.BigEndian.AppendUint64(codec.AppendBool(buffer, !t.stubs.isEmpty()), t.stubs.lastCitedPosition)
 	return encoded
 }
 
@@ -39,15 +41,16 @@ func decodeMetadata(encoded rowfile.Metadata) (m commitMetadata, rowCount uint64
 		*value = uint64(reader.ReadInt64())
 	}
 	m.expiredThrough, rowCount, m.hasOpenStubs = reader.ReadInt64(), uint64(reader.ReadInt64()), reader.ReadBool()
+	m.lastCitedPosition = uint64(reader.ReadInt64())
 	return m, rowCount
 }
 
-// createRowFile replaces the rows in shared memory by those of the empty table.
-func (s *shardView) createRowFile() {
-	if s.savedState == nil || s.view.options.IgnoreSnapshots {
+// createRowFile replaces the rows at location by those of the empty table.
+func (s *shardView) createRowFile(location rowfile.Location) {
+	if s.savedState == nil {
 		return
 	}
-	file, err := s.rowLocation.Create()
+	file, err := location.Create()
 	if err != nil {
 		s.reportPrivateRows(err)
 	}
@@ -65,52 +68,42 @@ func (s *shardView) reportPrivateRows(err error) {
 	s.logger.Warn("the rows are not in shared memory, so a restart must copy them", "directory", s.rowLocation.Root, "error", err)
 }
 
-// attachSharedRows is loadSavedState for the rows that the previous process has left in shared memory.
-func (s *shardView) attachSharedRows(ctx context.Context, start *startState) error {
-	file, err := s.rowLocation.Open()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return stateRefusal{err}
+// openSharedRows reads the last commit that an earlier start has left in shared memory. Without one, the error is fs.ErrNotExist.
+func (s *shardView) openSharedRows(own *ownRows) (err error) {
+	if own.file, err = s.rowLocation.Open(); err != nil {
+		return err
 	}
-	s.setRowFile(file)
-	commit, err := start.readCommit(file)
+	encoded, metadataErr := own.file.ReadMetadata()
+	attachment, err := own.file.ReadAttachment()
+	if err = errors.Join(metadataErr, err); err == nil {
+		err = json.Unmarshal(attachment, &own.header)
+	}
 	if err != nil {
 		return stateRefusal{err}
 	}
-	if err := s.prepareResume(ctx, start); err != nil {
-		return err
+	commit, rowCount := decodeMetadata(encoded)
+	header := own.header
+	if commit.position == 0 || commit.position < header.Position || commit.hasOpenStubs && commit.lastCitedPosition == 0 {
+		return errors.New("the previous process ended before its rows in shared memory were complete")
 	}
-	startedAt := time.Now()
-	if err := s.table.attachRows(ctx, commit); err != nil {
-		return stateRefusal{err}
+	if header.Position < commit.position {
+		header.EarlierVerifier = header.Verifier
 	}
-	s.retainSavedState(commit.lastErasure)
-	s.logger.Info("rows attached", "position", commit.position, "row_count", start.saved.RowCount, "duration", time.Since(startedAt))
+	header.setPosition(commit.tablePosition, commit.expiredThrough)
+	header.RowCount, own.commit = rowCount, commit
 	return nil
 }
 
-// readCommit sets start.saved.
-func (start *startState) readCommit(file *rowfile.File) (commitMetadata, error) {
-	encoded, metadataErr := file.ReadMetadata()
-	attachment, err := file.ReadAttachment()
-	if err = errors.Join(metadataErr, err); err == nil {
-		err = json.Unmarshal(attachment, &start.saved)
+func (s *shardView) attachSharedRows(ctx context.Context, own *ownRows) error {
+	startedAt := time.Now()
+	s.setRowFile(own.file)
+	own.file = nil
+	if err := s.table.attachRows(ctx, own.commit); err != nil {
+		return err
 	}
-	if err != nil {
-		return commitMetadata{}, err
-	}
-	commit, rowCount := decodeMetadata(encoded)
-	saved := start.saved
-	if commit.position == 0 || commit.position < saved.Position || commit.hasOpenStubs {
-		return commit, errors.New("the previous process ended before its rows in shared memory were complete")
-	}
-	if saved.Position < commit.position {
-		saved.EarlierVerifier = saved.Verifier
-	}
-	saved.setPosition(commit.tablePosition, commit.expiredThrough)
-	saved.RowCount = rowCount
-	return commit, nil
+	s.retainSavedState(own.commit.lastErasure)
+	s.logger.Info("rows attached", "position", own.commit.position, "row_count", own.header.RowCount, "duration", time.Since(startedAt))
+	return nil
 }
 
 // retainSavedState deletes the saved state, unless it reflects minPosition.
@@ -135,7 +128,7 @@ func (t *table) attachRows(ctx context.Context, commit commitMetadata) error {
 			if row.NeedsRebuild {
 				pending = append(pending, row.KeyHash)
 			}
-			if row.IsStub() && t.definition.GetRetention != nil {
+			if row.IsStub() && t.definition.GetRetention != nil && !rowstore.IsUnchangedStub(row) {
 				t.changedStubs[row.KeyHash] = true
 			} else if t.index != nil {
 				t.notifyIndex(&absent, row)
@@ -144,6 +137,9 @@ func (t *table) attachRows(ctx context.Context, commit commitMetadata) error {
 	})
 	if err != nil {
 		return err
+	}
+	if commit.hasOpenStubs {
+		t.stubs.addUnlistedTombstones(commit.lastCitedPosition)
 	}
 	if t.commitPosition(commit.tablePosition, commit.expiredThrough); commit.expiredThrough != 0 {
 		t.expireRows(commit.expiredThrough)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,22 +128,108 @@ func TestViewThatIsKilledDuringARebuildHidesTheRowAndRepeatsIt(t *testing.T) {
 	}
 }
 
-func TestRowsWhoseStubCitesALaterTombstoneAreNotAttached(t *testing.T) {
+// killBeforeTombstone leaves rows in shared memory that have passed each entry before the log's first tombstone.
+func (f *fixture) killBeforeTombstone(t *testing.T, options Options) {
+	f.Compact()
+	f.Publish()
+	v := f.openView(&faultySource{Source: f.Source, filterRecords: func(record *client.Record) {
+		if record.Entry.Kind == entry.KindTombstone {
+			time.Sleep(time.Second)
+		}
+	}}, options)
+	if v.killProcess(t); len(listSharedFiles(options, "attachment")) != 1 {
+		t.Fatal("the killed view has left no rows")
+	}
+}
+
+func TestRowsWhoseStubsCiteLaterTombstonesAreAttachedAndServedOnlyAfterThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, options := newFixture(t), newSharedOptions(t)
-		f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "a"), 0)
-		f.Compact()
-		f.Publish()
-		v := f.openView(&faultySource{Source: f.Source, filterRecords: func(record *client.Record) {
-			if record.Entry.Kind == entry.KindTombstone {
-				time.Sleep(time.Second)
+		f.admin.AppendEvent("plain", "k", "a")
+		erased := f.admin.AppendEvent("plain", "k", "b")
+		position := f.admin.AppendEvent("plain", "other", "c")
+		f.admin.EraseEvent("k", erased, 0)
+		lastTombstone := f.admin.EraseKey("other")
+		f.killBeforeTombstone(t, options)
+		options.OnReadable = func(_ entry.ShardName, readable uint64) {
+			if readable < lastTombstone {
+				t.Errorf("position %d is readable before the tombstone at %d", readable, lastTombstone)
 			}
-		}}, options)
-		if v.killProcess(t); len(listSharedFiles(options, "attachment")) != 1 {
-			t.Fatal("the killed view has left no rows")
 		}
-		f.requireStart(f.Source, options, 0)
+		// The replica's head precedes the tombstones, and the stream commits at each position.
+		source := &fixedHeadSource{&faultySource{Source: f.Source, filterRecords: func(*client.Record) {}}, position}
+		f.requireStart(source, options, position).requireIndex(t, map[string]string{"k": "a;"})
 	})
+}
+
+func TestAttachedRowsAreDiscardedIfATombstoneThatTheirStubsMayCiteIsRejected(t *testing.T) {
+	for _, rejectedIndex := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f, options := newFixture(t), newSharedOptions(t)
+			f.admin.AppendEvent("plain", "k", "a")
+			f.admin.AppendEvent("plain", "other", "b")
+			tombstones := []uint64{f.admin.EraseKey("k"), f.admin.EraseKey("other")}
+			f.killBeforeTombstone(t, options)
+			rejectOnce := sync.Once{}
+			f.requireStart(&faultySource{Source: f.Source, filterRecords: func(record *client.Record) {
+				if record.Position == tombstones[rejectedIndex] {
+					rejectOnce.Do(func() { record.Rejected = entry.Errorf(entry.CodePermissionDenied, "the signer cannot erase") })
+				}
+			}}, options, 0)
+		})
+	}
+}
+
+func TestAttachedPendingRowStallsNoCheckpoint(t *testing.T) {
+	for _, eventType := range []string{"pin", "scanned"} {
+		for _, erasureCount := range []int{1, 2} {
+			if eventType == "scanned" && erasureCount == 2 {
+				continue
+			}
+			synctest.Test(t, func(t *testing.T) {
+				f, _ := newStubFixture(t)
+				options, source := newSharedOptions(t), unreachableHistorySource{f.Source}
+				positions := []uint64{f.admin.AppendEvent(eventType, "pending", "a"), f.admin.AppendEvent(eventType, "pending", "b")}
+				v := f.openView(source, options)
+				v.getAtHead("other")
+				for _, position := range positions[:erasureCount] {
+					f.admin.EraseEvent("pending", position, 0)
+					v.getAtHead("other")
+					v.killProcess(t)
+					v = f.openView(source, options)
+				}
+				f.Log.AdvanceClock(2 * day)
+				f.Log.AppendCheckpoint()
+				v.getAtHead("other")
+				v.killProcess(t)
+				f.requireStart(f.Source, options, f.Log.GetPosition())
+			})
+		}
+	}
+}
+
+func TestCloseKeepsTheSharedRowsIfItCannotSaveThem(t *testing.T) {
+	for _, hasSharedMemory := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f, options := newFixture(t), newPrivateOptions(t)
+			if hasSharedMemory {
+				options = newSharedOptions(t)
+			}
+			erased := f.admin.AppendEvent("plain", "k", "a")
+			v := f.openView(unreachableHistorySource{f.Source}, options)
+			v.getAtHead("k")
+			position := f.admin.EraseEvent("k", erased, 0)
+			v.getAtHead("other")
+			testutil.RequireNoError(t, v.Close())
+			options.MaxReplayLength = 1
+			if hasSharedMemory {
+				f.requireStart(f.Source, options, position)
+				return
+			}
+			_, err := f.openView(f.Source, options).Get(t.Context(), testShard, []byte("other"), position)
+			testutil.ExpectFailure(t, "no usable snapshot", err)
+		})
+	}
 }
 
 func TestDamagedOrForeignSharedRowsAreRefused(t *testing.T) {
@@ -205,7 +292,7 @@ func TestAttachedViewDeletesASavedStateThatPrecedesATombstone(t *testing.T) {
 	})
 }
 
-func TestCloseLeavesOnlyLargeRowsInSharedMemoryAndWritesNoneOfThem(t *testing.T) {
+func TestCloseSavesAllRowsAndLeavesOnlyLargeOnesInSharedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const paddingBytes = 1 << 20
 		f, options := newFixture(t), newSharedOptions(t)
@@ -219,9 +306,12 @@ func TestCloseLeavesOnlyLargeRowsInSharedMemoryAndWritesNoneOfThem(t *testing.T)
 		time.Sleep(time.Second)
 		f.appendToKeys(0, smallSaveBytes/paddingBytes+1, "expiring", "b")
 		v.getAtHead("k")
-		if testutil.RequireNoError(t, v.Close()); countSavedBytes(t, options.CacheDirectory) > paddingBytes {
-			t.Error("Close has written the rows")
+		if testutil.RequireNoError(t, v.Close()); len(listSharedFiles(options, "blocks")) != 1 {
+			t.Error("a large view has left no rows in shared memory")
 		}
+		rebooted := copyAfterKill(t, options)
+		rebooted.SharedMemoryDirectory = t.TempDir()
+		testutil.RequireNoError(t, f.requireStart(f.Source, rebooted, f.Log.GetPosition()).Close())
 		testutil.RequireNoError(t, f.requireStart(f.Source, options, f.Log.GetPosition()).Close())
 
 		testutil.RequireNoError(t, os.RemoveAll(options.CacheDirectory))

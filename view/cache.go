@@ -92,8 +92,10 @@ func (v *View) retainForeignReferences(retainedNames map[string]bool) error {
 	return err
 }
 
-func (v *View) getChunkDirectory() string {
-	return filepath.Join(v.options.CacheDirectory, v.definition.Name+".chunks-v1")
+func (v *View) getChunkDirectory() string { return v.options.getChunkDirectory(v.definition.Name) }
+
+func (o *Options) getChunkDirectory(viewName string) string {
+	return filepath.Join(o.CacheDirectory, viewName+".chunks-v1")
 }
 
 func (s *shardView) openCache() error {

@@ -109,12 +109,17 @@ type snapshotCatalog struct {
 	holders snapshot.GrantHolders
 }
 
+func newSnapshotCatalog(source viewsource.Source, definition *Definition) snapshotCatalog {
+	return snapshotCatalog{
+		source: source, filter: SnapshotFilter{ViewName: definition.Name, ViewVersion: definition.Version},
+		invalidGrants: map[uint64]error{}, invalidManifests: map[entry.Hash]error{}, holders: snapshot.GrantHolders{},
+	}
+}
+
 // searchUpTo adds the attestations between the last search and head.
 func (c *snapshotCatalog) searchUpTo(ctx context.Context, head uint64) error {
 	if c.searchedTo == 0 {
 		c.searchedAfter, c.searchedTo = head, head
-		c.invalidGrants, c.invalidManifests = map[uint64]error{}, map[entry.Hash]error{}
-		c.holders = snapshot.GrantHolders{}
 	}
 	if head > c.searchedTo {
 		if err := c.searchRange(ctx, c.searchedTo, head); err != nil {

@@ -58,7 +58,7 @@ func (t *table) rebuildExpiringStubs(ctx context.Context, timestamp int64) error
 		var row snapshot.Row
 		if !t.store.GetRow(keyHash, &row) || !row.IsStub() {
 			delete(t.changedStubs, keyHash)
-		} else if row.Expiry <= convertToUnixSeconds(timestamp) {
+		} else if t.definition.isPastDeadline(&row, timestamp) && !t.definition.hasPin(&row) {
 			rebuild := t.newRowRebuild(row, &t.stubs)
 			rebuilds = append(rebuilds, rebuild)
 			group.Go(func() error { return rebuild.fetchAndReduce(ctx) })

@@ -25,7 +25,8 @@ func TestSnapshotReplacesASavedStateAtAnEvictedPosition(t *testing.T) {
 		testutil.RequireNoError(t, v.Close())
 		checkpoint := f.appendSnapshot(f.openAttesters()...)
 		v = f.openView(evictedRecordSource{f.Source, map[uint64]bool{savedPosition: true}}, options)
-		_, err := v.Get(t.Context(), testShard, []byte("k"), checkpoint)
-		testutil.ExpectFailure(t, "the record is evicted", err)
+		if v.requireState("e1;"); v.getStatus().RestoredFrom != checkpoint {
+			t.Errorf("status = %+v, expected the snapshot at %d", v.getStatus(), checkpoint)
+		}
 	})
 }

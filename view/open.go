@@ -55,13 +55,12 @@ func (v *View) GetRelayedBytes() uint64 {
 }
 
 func newClusterView(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
-	for _, country := range options.FollowedCountries {
-		if _, err := c.GetCachedRegistry(ctx, country); err != nil {
-			return nil, err
-		}
+	keptShards, err := listKeptShards(ctx, c, definition.Name, options)
+	if err != nil {
+		return nil, err
 	}
 	sources := map[entry.ShardName]viewsource.Source{}
-	for _, name := range shards {
+	for _, name := range slices.Concat(shards, keptShards) {
 		source, err := newClusterSource(ctx, c, name, options)
 		if err != nil {
 			return nil, err
@@ -97,17 +96,19 @@ func newClusterSource(ctx context.Context, c *client.Client, name entry.ShardNam
 	return &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID, Relays: options.Relays}, err
 }
 
-// attachCluster connects the shard's source to its logger, relay and head file.
+// attachCluster connects the shard's source to its logger, relay and head file. After an error it has no effect.
 func (s *shardView) attachCluster(cluster *viewsource.Cluster) error {
+	if s.view.options.CacheDirectory != "" {
+		headDirectory := s.view.getHeadDirectory()
+		if err := fileutil.CreateDirectory(headDirectory); err != nil {
+			return err
+		}
+		cluster.HeadFile = filepath.Join(headDirectory, s.id.String())
+	}
 	cluster.Logger, cluster.OnAlarm, cluster.Staleness = s.logger, s.reportAlarm, s.trackStaleness()
 	s.relayed = s.view.relay.AddShard(s.name, s.cache.readVerifiedChunk)
 	cluster.Relayed = s.relayed
-	if s.view.options.CacheDirectory == "" {
-		return nil
-	}
-	headDirectory := s.view.getHeadDirectory()
-	cluster.HeadFile = filepath.Join(headDirectory, s.id.String())
-	return fileutil.CreateDirectory(headDirectory)
+	return nil
 }
 
 // RunAttester runs a view with Options.Attest until ctx ends, and then returns nil.

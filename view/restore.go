@@ -31,57 +31,6 @@ func (e *noSnapshotError) Error() string {
 		e.options.MaxReplayLength, e.definition.Name, e.definition.Version, e.options.MinAttestationCount)
 }
 
-// restoreBestSnapshot loads the latest snapshot that verifies, and returns its offer
-// and where the log continues. The offer is nil if the view starts at the genesis.
-func (s *shardView) restoreBestSnapshot(ctx context.Context, start *startState) (*snapshotOffer, viewsource.StreamOptions, error) {
-	options := &s.view.options
-	if options.IgnoreSnapshots {
-		return nil, viewsource.StreamOptions{}, s.cache.retainChunks(nil)
-	}
-	head, err := s.source.GetHeadPosition(ctx)
-	if err == nil {
-		err = s.catalog.searchUpTo(ctx, head)
-	}
-	if err != nil {
-		return nil, viewsource.StreamOptions{}, err
-	}
-	preload := &chunkPreload{}
-	discardRows := func() {
-		preload.loaded = nil
-		s.resetState()
-		s.createRowFile()
-	}
-	s.requestRecentSnapshot(ctx, start, head, 0, preload)
-	for failed := []*snapshotOffer(nil); ; {
-		offer, err := s.chooseOffer(ctx, failed)
-		if err != nil {
-			return nil, viewsource.StreamOptions{}, err
-		}
-		if !preload.isPartOf(ctx, s.source, offer) {
-			discardRows()
-		}
-		if offer == nil {
-			break
-		}
-		manifest, err := s.restoreSnapshot(ctx, offer, &start.stream, preload.loaded)
-		if err == nil {
-			s.logger.Info("snapshot restored", "checkpoint", manifest.Checkpoint, "row_count", manifest.GetRowCount(), "preloaded_chunk_count", len(preload.loaded))
-			return offer, getStreamOptions(manifest), s.cache.retainChunks(manifest)
-		}
-		if ctx.Err() != nil || errors.Is(err, errSnapshotRefused) {
-			return nil, viewsource.StreamOptions{}, err
-		}
-		s.reportRefusal(offer, err)
-		discardRows()
-		failed = append(failed, offer)
-	}
-	// Without a snapshot, nothing says which tombstones the cached chunks have missed.
-	if err := s.cache.retainChunks(nil); err != nil {
-		return nil, viewsource.StreamOptions{}, err
-	}
-	return nil, viewsource.StreamOptions{}, s.checkMayReplay(ctx, head)
-}
-
 // chooseOffer returns the latest sufficiently attested offer that is not among
 // failed, and whose attesters have fewer than maxOfferCount there, or nil. It reports why it passes over the latest ones.
 func (s *shardView) chooseOffer(ctx context.Context, failed []*snapshotOffer) (*snapshotOffer, error) {
@@ -102,18 +51,6 @@ func (s *shardView) chooseOffer(ctx context.Context, failed []*snapshotOffer) (*
 		}
 	}
 	return chosen, err
-}
-
-// checkMayReplay fails if the view must wait for a snapshot instead of replaying up to head.
-func (s *shardView) checkMayReplay(ctx context.Context, head uint64) error {
-	options := &s.view.options
-	if head <= options.MaxReplayLength {
-		return nil
-	}
-	if isAttester, err := s.hasAttesterGrant(ctx); isAttester || err != nil {
-		return err
-	}
-	return &noSnapshotError{definition: &s.view.definition, options: options}
 }
 
 // hasAttesterGrant reports whether the view attests, under a grant that counts.

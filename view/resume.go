@@ -3,9 +3,7 @@ package view
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -40,16 +38,23 @@ func (h *savedHeader) getPosition() tablePosition {
 	return tablePosition{position: h.Position, eventCount: h.EventCount, chainHash: h.ChainHash, lastCheckpoint: h.LastCheckpoint, lastErasure: h.Position}
 }
 
-// startState is what a start has loaded into the table.
-type startState struct {
-	// saved is nil unless the rows are the view's own: attached, or else its saved state.
-	saved *savedHeader
+// ownRows are the rows that an earlier start has kept: in shared memory, or as the saved state.
+type ownRows struct {
+	header *savedHeader
 	// offer is the snapshot that the rows derive from, or nil.
-	offer *snapshotOffer
-	// streamOptions is where the log continues.
-	streamOptions        viewsource.StreamOptions
-	stream               earlyStream
-	hasRequestedSnapshot bool
+	offer         *snapshotOffer
+	streamOptions viewsource.StreamOptions
+	// checkErr is set if no replica could tell whether the rows lie on the shard's chain.
+	checkErr error
+	// file is nil for the saved state, and once the table has taken it. commit is its last one.
+	file   *rowfile.File
+	commit commitMetadata
+}
+
+func (o *ownRows) closeFile() {
+	if o.file != nil {
+		o.file.Close()
+	}
 }
 
 // stateRefusal is a reason not to start from the saved state.
@@ -63,9 +68,30 @@ func (s *shardView) openSavedState() error {
 	definition := &s.view.definition
 	secret := s.source.DeriveSecret(fmt.Sprintf("saved state of view %s version %d in shard %s", definition.Name, definition.Version, s.id))
 	s.savedState = savedstate.New(filepath.Join(s.view.getChunkDirectory(), s.getSavedStateName()), secret)
-	path, err := filepath.Abs(filepath.Join(s.view.getChunkDirectory(), s.getRowReferenceName()))
-	s.rowLocation = rowfile.Location{Root: s.view.options.SharedMemoryDirectory, ReferencePath: path, Secret: secret}
+	directory, err := filepath.Abs(s.view.getChunkDirectory())
+	s.rowLocation = rowfile.Location{Root: s.view.options.SharedMemoryDirectory, ReferencePath: filepath.Join(directory, s.getRowReferenceName()), Secret: secret}
 	return err
+}
+
+// getReplacementLocation is where a start builds its rows while it keeps those of s.rowLocation. No later start uses them.
+func (s *shardView) getReplacementLocation() rowfile.Location {
+	location := s.rowLocation
+	location.ReferencePath = filepath.Join(filepath.Dir(location.ReferencePath), s.id.String()+".replacement"+rowReferenceSuffix)
+	return location
+}
+
+// replaceKeptRows makes the table's rows, which have verified, the view's own. The earlier ones have missed tombstones.
+func (s *shardView) replaceKeptRows(stream viewsource.Stream, start *startState) *stateSaver {
+	s.deleteSavedState()
+	saver := s.startSaver(stream, start)
+	s.reportRemainingRows(s.rowLocation.ReplaceWith(s.getReplacementLocation()))
+	return saver
+}
+
+func (s *shardView) deleteReplacementRows() {
+	if s.savedState != nil {
+		s.reportRemainingRows(s.getReplacementLocation().Remove())
+	}
 }
 
 // deleteKeptRows deletes the rows in shared memory and the saved state.
@@ -76,8 +102,10 @@ func (s *shardView) deleteKeptRows() {
 	}
 }
 
-func (s *shardView) deleteSharedRows() {
-	if err := s.rowLocation.Remove(); err != nil {
+func (s *shardView) deleteSharedRows() { s.reportRemainingRows(s.rowLocation.Remove()) }
+
+func (s *shardView) reportRemainingRows(err error) {
+	if err != nil {
 		s.logger.Error("the rows, which may hold erased content, remain in shared memory; delete them", "error", err)
 	}
 }
@@ -89,136 +117,90 @@ func (s *shardView) deleteSavedState() {
 	}
 }
 
-// loadStartState attaches to the rows in shared memory, or else loads the saved state, or else the best snapshot.
-func (s *shardView) loadStartState(ctx context.Context, start *startState) (err error) {
-	if s.savedState != nil && !s.view.options.IgnoreSnapshots {
-		for _, loadOwnRows := range []func(context.Context, *startState) error{s.attachSharedRows, s.loadSavedState} {
-			err = loadOwnRows(ctx, start)
-			if refusal, isRefusal := errors.AsType[stateRefusal](err); isRefusal && ctx.Err() == nil {
-				s.logger.Warn("saved state refused", "reason", refusal.error)
-				s.resetState()
-				start.saved, start.offer, start.streamOptions = nil, nil, viewsource.StreamOptions{}
-			} else if err != nil {
-				return err
-			} else if start.saved != nil {
-				// This start does not see the tombstones since the cached chunks' checkpoint.
-				return s.cache.retainChunks(nil)
-			}
-		}
-	}
-	// A snapshot skips tombstones.
-	s.deleteKeptRows()
-	s.createRowFile()
-	start.offer, start.streamOptions, err = s.restoreBestSnapshot(ctx, start)
-	return err
-}
-
-// loadSavedState leaves start.saved nil if there is no saved state.
-func (s *shardView) loadSavedState(ctx context.Context, start *startState) error {
+// openSavedRows reads the header of the saved state. Without one, the error is fs.ErrNotExist.
+func (s *shardView) openSavedRows(own *ownRows) error {
 	encoded, err := s.savedState.Open()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return stateRefusal{err}
-	}
-	if err := json.Unmarshal(encoded, &start.saved); err != nil {
-		return stateRefusal{err}
-	}
-	if err := s.prepareResume(ctx, start); err != nil {
+	if err != nil {
 		return err
 	}
-	s.createRowFile()
-	if err := s.savedState.LoadRows(ctx, s.table.loadRows); err != nil {
-		return stateRefusal{err}
-	}
-	s.table.commitPosition(start.saved.getPosition(), start.saved.ExpiredThrough)
-	s.savedPosition.Store(start.saved.Position)
-	s.logger.Info("saved state loaded", "position", start.saved.Position, "row_count", s.table.store.GetUsage().RowCount)
-	return nil
+	return json.Unmarshal(encoded, &own.header)
 }
 
-// prepareResume checks start.saved against the shard, and opens the stream.
-func (s *shardView) prepareResume(ctx context.Context, start *startState) error {
-	head, err := s.source.GetHeadPosition(ctx)
-	if err == nil && head < start.saved.Position {
+// checkOwnRows returns a stateRefusal if the rows do not lie on the shard's chain. It returns a current head.
+func (s *shardView) checkOwnRows(ctx context.Context, own *ownRows) (head uint64, err error) {
+	position := own.header.Position
+	if head, err = s.source.GetHeadPosition(ctx); err == nil && head < position {
 		// The head of a lagging replica does not show where the shard ends.
 		head, err = s.source.GetConfirmedHeadPosition(ctx)
 	}
 	if err != nil {
-		return err
+		return 0, err
+	} else if position > head {
+		return 0, stateRefusal{fmt.Errorf("its position %d is after the shard's head at %d", position, head)}
+	} else if err := own.decodeHeader(head); err != nil {
+		return 0, stateRefusal{err}
 	}
-	if err := start.decodeSavedHeader(head); err != nil {
-		return stateRefusal{err}
+	chainHash, err := s.source.GetChainHash(ctx, position)
+	if err == nil && chainHash != own.header.ChainHash {
+		return 0, stateRefusal{fmt.Errorf("the shard has another chain hash at its position %d", position)}
+	} else if entry.GetCode(err).IsIntegrityFailure() || entry.GetCode(err) == entry.CodePermissionDenied {
+		return 0, err
 	}
-	if err := s.checkSavedState(ctx, start, head); err != nil {
-		return err
-	}
-	s.updateProgress(func(progress *Progress) {
-		progress.Phase, progress.Reason, progress.ResumedFrom = PhaseRestoring, "", start.saved.Position
-		if start.offer != nil {
-			progress.RestoredFrom = start.offer.Checkpoint
-		}
-	})
-	start.stream.openAhead(ctx, start.streamOptions, start.saved.RowCount)
-	return nil
+	own.checkErr = err
+	return head, ctx.Err()
 }
 
-func (start *startState) decodeSavedHeader(head uint64) (err error) {
-	for _, record := range start.saved.Attestations {
+func (o *ownRows) decodeHeader(head uint64) (err error) {
+	for _, record := range o.header.Attestations {
 		decoded, err := entry.Decode(record.Data)
 		if err != nil {
 			return err
 		}
-		if start.offer == nil {
-			start.offer = &snapshotOffer{Attest: *decoded.Attest}
+		if o.offer == nil {
+			o.offer = &snapshotOffer{Attest: *decoded.Attest}
 		}
-		start.offer.attestations = append(start.offer.attestations, client.Record{Record: record, Entry: decoded})
+		o.offer.attestations = append(o.offer.attestations, client.Record{Record: record, Entry: decoded})
 	}
 	// A stream checks the kept head, and feeds the relay, from its first page on. So it needs one.
-	state := start.saved.Verifier
-	if head == start.saved.Position {
-		state = start.saved.EarlierVerifier
+	state := o.header.Verifier
+	if head == o.header.Position {
+		state = o.header.EarlierVerifier
 	}
 	if state != nil {
-		start.streamOptions.Start, err = verifier.Restore(state)
+		o.streamOptions.Start, err = verifier.Restore(state)
 	}
 	return err
 }
 
-// checkSavedState returns a stateRefusal unless the state lies on the shard's chain and is worth loading.
-func (s *shardView) checkSavedState(ctx context.Context, start *startState, head uint64) error {
-	saved := start.saved
-	if saved.Position > head {
-		return stateRefusal{fmt.Errorf("its position %d is after the shard's head at %d", saved.Position, head)}
+// loadOwnRows fills the empty table, and opens the stream. If the rows are damaged, it returns a stateRefusal.
+func (s *shardView) loadOwnRows(ctx context.Context, start *startState, own *ownRows) error {
+	s.updateProgress(func(progress *Progress) {
+		progress.Phase, progress.Reason, progress.ResumedFrom = PhaseRestoring, "", own.header.Position
+		if own.offer != nil {
+			progress.RestoredFrom = own.offer.Checkpoint
+		}
+	})
+	start.stream.openAhead(ctx, own.streamOptions, own.header.RowCount)
+	loadRows := s.loadSavedRows
+	if own.file != nil {
+		loadRows = s.attachSharedRows
 	}
-	if chainHash, err := s.source.GetChainHash(ctx, saved.Position); err != nil {
+	if err := loadRows(ctx, own); err != nil {
+		return stateRefusal{err}
+	}
+	start.saved, start.offer, start.streamOptions = own.header, own.offer, own.streamOptions
+	// This start does not see the tombstones since the cached chunks' checkpoint.
+	return s.cache.retainChunks(nil)
+}
+
+func (s *shardView) loadSavedRows(ctx context.Context, own *ownRows) error {
+	s.createRowFile(s.rowLocation)
+	if err := s.savedState.LoadRows(ctx, s.table.loadRows); err != nil {
 		return err
-	} else if chainHash != saved.ChainHash {
-		return stateRefusal{fmt.Errorf("the shard has another chain hash at its position %d", saved.Position)}
 	}
-	if err := s.catalog.searchUpTo(ctx, head); err != nil {
-		return err
-	}
-	isAttester, err := s.hasAttesterGrant(ctx)
-	if err != nil {
-		return err
-	}
-	isAttester = isAttester && saved.LastCheckpoint != 0
-	// Replaying an entry costs about as much as restoring a row.
-	breakEvenPosition := saved.Position + saved.RowCount
-	if head <= breakEvenPosition && !isAttester {
-		return nil
-	}
-	s.requestRecentSnapshot(ctx, start, head, breakEvenPosition, nil)
-	offer, err := s.chooseOffer(ctx, nil)
-	switch {
-	case err != nil:
-		return err
-	case offer != nil && offer.Checkpoint > breakEvenPosition:
-		return stateRefusal{fmt.Errorf("its position %d is far behind the snapshot at %d", saved.Position, offer.Checkpoint)}
-	case isAttester && (offer == nil || offer.Checkpoint < saved.LastCheckpoint):
-		return stateRefusal{fmt.Errorf("it is past the checkpoint at %d, which this view may have to attest", saved.LastCheckpoint)}
-	}
+	s.table.commitPosition(own.header.getPosition(), own.header.ExpiredThrough)
+	s.savedPosition.Store(own.header.Position)
+	s.logger.Info("saved state loaded", "position", own.header.Position, "row_count", s.table.store.GetUsage().RowCount)
 	return nil
 }
 

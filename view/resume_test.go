@@ -159,6 +159,27 @@ func TestSaveWritesOnlyTheChangedRows(t *testing.T) {
 	}
 }
 
+func TestSaveCopiesARowOnceHoweverOftenItHasChanged(t *testing.T) {
+	const paddingBytes = 64 << 10
+	synctest.Test(t, func(t *testing.T) {
+		f, options := newFixture(t), newPrivateOptions(t)
+		f.definition.Reduce, f.definition.NewIndex = newPaddedReduce(paddingBytes), nil
+		v := f.openView(f.Source, options)
+		v.getAtHead("k")
+		time.Sleep(time.Second)
+		for range finalChangeCount / 2 {
+			f.admin.AppendEvent("plain", "k", "")
+			v.getAtHead("k")
+		}
+		f.admin.AppendEvent("expiring", "k", "a")
+		v.getAtHead("k")
+		testutil.RequireNoError(t, v.Close())
+		if savedBytes := countSavedBytes(t, options.CacheDirectory); savedBytes < paddingBytes || savedBytes > 2*paddingBytes {
+			t.Errorf("the saved state has %d bytes for one row of %d", savedBytes, paddingBytes)
+		}
+	})
+}
+
 // alteredSource has another key or another chain than its Source.
 type alteredSource struct {
 	viewsource.Source

@@ -176,39 +176,37 @@ func (a *stateSaver) shareHeader() {
 	})
 }
 
-// stopSaver is called by the shard's goroutine with the error that ends its start. It deletes the
-// rows of a view that has failed, unless by an outage. One that is closed between two batches leaves them in
-// shared memory, unless they are few or are not there: then it saves them.
+// stopSaver is called by the shard's goroutine with the error that ends its start. It deletes the rows if that
+// refutes them. A view that is closed between two batches saves them, and then frees their shared memory if they are few.
 func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	if a == nil {
 		return
 	}
 	defer a.abort()
-	rows := a.shard.table.store
+	table := &a.shard.table
 	_, isBetweenBatches := errors.AsType[finalError](cause)
-	needsSave := isBetweenBatches && ctx.Err() != nil && (!rows.GetFile().IsShared() || rows.GetUsage().MemoryBytes <= smallSaveBytes)
+	needsSave := isBetweenBatches && ctx.Err() != nil
 	if needsSave {
+		a.updateHeader()
 		a.stop()
-		a.shard.table.writer.lendTable(a.group.Wait)
+		table.writer.lendTable(a.group.Wait)
 	} else {
 		a.abort()
 		a.group.Wait()
 	}
-	if isBetweenBatches && ctx.Err() != nil && !needsSave {
-		a.updateHeader()
-	}
 	a.headerWrite.Wait()
-	if a.shard.table.changes = nil; ctx.Err() == nil && !isOutage(cause) {
+	isSaved := needsSave && a.shard.savedPosition.Load() == table.position
+	if table.changes = nil; ctx.Err() == nil && refutesRows(cause) {
 		a.shard.deleteKeptRows()
-	} else if needsSave {
+	} else if isSaved && table.store.GetUsage().MemoryBytes <= smallSaveBytes {
 		a.shard.deleteSharedRows()
 	}
 }
 
-// isOutage reports whether err means only that the replicas could not answer.
-func isOutage(err error) bool {
-	code := entry.GetCode(err)
-	return code == entry.CodeUnavailable || code == entry.CodeTimeout || code == entry.CodeNotReady || code == entry.CodeNoQuorum || code == entry.CodePositionNotReached
+// refutesRows reports whether err, which has ended a start, means that its rows may be wrong.
+func refutesRows(err error) bool {
+	_, hasInvalidStub := errors.AsType[*invalidTombstoneError](err)
+	return hasInvalidStub || errors.Is(err, errUnlistedStub) || errors.Is(err, errSnapshotRefused) || entry.GetCode(err).IsIntegrityFailure()
 }
 
 func (a *stateSaver) runSaves() {
@@ -320,7 +318,7 @@ func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
 	}
 	if round.isExact = table.isServing && table.isExact(); round.isExact && !a.lacksRows && a.log.changeCount <= maxFinalCount && a.updateHeader() {
 		round.header = new(a.header)
-		for keyHashes := range slices.Chunk(slices.Concat(a.log.blocks...), rowstore.MaxPrefetchCount) {
+		for keyHashes := range slices.Chunk(removeRepeatedKeys(slices.Concat(a.log.blocks...)), rowstore.MaxPrefetchCount) {
 			table.store.VisitRows(keyHashes, a.bufferRow)
 		}
 	}
@@ -392,9 +390,14 @@ func (a *stateSaver) writeChanges(changes *changeSet) error {
 	return err
 }
 
-func (a *stateSaver) bufferRows(bucketIndex int, keyHashes []entry.KeyHash) error {
+// removeRepeatedKeys sorts keyHashes in place, so that a save copies a row once however often it has changed.
+func removeRepeatedKeys(keyHashes []entry.KeyHash) []entry.KeyHash {
 	slices.SortFunc(keyHashes, func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
-	for group := range slices.Chunk(slices.Compact(keyHashes), rowstore.MaxPrefetchCount) {
+	return slices.Compact(keyHashes)
+}
+
+func (a *stateSaver) bufferRows(bucketIndex int, keyHashes []entry.KeyHash) error {
+	for group := range slices.Chunk(removeRepeatedKeys(keyHashes), rowstore.MaxPrefetchCount) {
 		if a.aborted.Err() != nil {
 			return errNotSaved
 		}

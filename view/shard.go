@@ -62,7 +62,7 @@ func newShardView(v *View, name entry.ShardName, source viewsource.Source) *shar
 		name: name, id: source.GetShardID(), view: v, source: source, progress: Progress{Phase: PhaseStarting},
 		logger:     v.options.Logger.With("view", v.definition.Name, "shard", name),
 		pageHasher: pageHasher{lock: semaphore.NewWeighted(1)},
-		catalog:    snapshotCatalog{source: source, filter: SnapshotFilter{ViewName: v.definition.Name, ViewVersion: v.definition.Version}},
+		catalog:    newSnapshotCatalog(source, &v.definition),
 	}
 	s.table = table{
 		definition: &v.definition, source: source, store: rowstore.New(), onCommit: s.publishPosition,
@@ -151,6 +151,7 @@ func (s *shardView) resetState() {
 func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 	start := &startState{stream: earlyStream{shard: s}}
 	defer start.stream.closeStream()
+	defer s.deleteReplacementRows()
 	if err := s.loadStartState(ctx, start); err != nil {
 		return err
 	}
@@ -177,7 +178,10 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 		}
 		defer snapshots.stopAttester()
 	}
-	saver := s.startSaver(stream, start)
+	var saver *stateSaver
+	if !start.isReplacing {
+		saver = s.startSaver(stream, start)
+	}
 	defer func() { saver.stopSaver(ctx, err) }()
 	defer s.stopPayloadLoader()
 	for goal := newCatchUpGoal(startPosition); ; {
@@ -187,6 +191,9 @@ func (s *shardView) startAndFollow(ctx context.Context) (err error) {
 		if !s.table.isServing && !start.stream.IsAhead() && s.isCaughtUp(ctx, goal) {
 			if err := s.startServing(ctx, stream, start.offer); err != nil {
 				return err
+			}
+			if start.isReplacing {
+				saver = s.replaceKeptRows(stream, start)
 			}
 			snapshots.allowPublishing()
 		}

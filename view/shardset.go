@@ -2,12 +2,16 @@ package view
 
 import (
 	"context"
-	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // shardSet is the shards of a View. It is immutable, so that reads take no lock.
@@ -42,35 +46,73 @@ func (v *View) getShard(ctx context.Context, name entry.ShardName) (*shardView, 
 	return nil, entry.Errorf(entry.CodeUnknownShard, "view %q does not hold shard %q; it holds %v", v.definition.Name, name, shards.names)
 }
 
-// followNewShards adds the shards of Options.FollowedCountries until ctx ends. After Open, only it replaces the set.
+// followNewShards adds the shards of Options.FollowedCountries until ctx ends. It retries each one separately, as while the cache directory's disk is full.
 func (v *View) followNewShards(ctx context.Context, c *client.Client) {
+	var additions sync.Mutex
 	for name := range c.WatchNewShards(ctx, v.options.FollowedCountries, v.ListShards()) {
-		if err := v.addShard(ctx, c, name); err != nil && ctx.Err() == nil {
-			v.options.Logger.Error("a new shard cannot be added", "shard", name, "error", err)
-			v.failures.addFailure(fmt.Errorf("add shard %s: %w", name, err))
-		}
+		v.group.Go(func() {
+			for backoff := viewsource.NewBackoff(); ctx.Err() == nil; wait.Sleep(ctx, backoff.GetNextDelay(nil)) {
+				shard, err := v.openShard(ctx, c, name)
+				if err == nil {
+					additions.Lock()
+					v.addShard(shard)
+					additions.Unlock()
+					shard.runLoop(ctx)
+					return
+				} else if ctx.Err() == nil {
+					v.options.Logger.Error("a new shard cannot be added yet", "shard", name, "error", err)
+				}
+			}
+		})
 	}
 }
 
-func (v *View) addShard(ctx context.Context, c *client.Client, name entry.ShardName) error {
+// listKeptShards returns the shards of options.FollowedCountries that have files in the cache directory, unless the key
+// is known not to read them. Open deletes the files of every shard that it does not start with.
+func listKeptShards(ctx context.Context, c *client.Client, viewName string, options Options) (names []entry.ShardName, _ error) {
+	for _, country := range options.FollowedCountries {
+		registry, err := c.GetCachedRegistry(ctx, country)
+		if err != nil {
+			return nil, err
+		} else if options.CacheDirectory == "" {
+			continue
+		}
+		for _, name := range registry.ListDataShards() {
+			if id, err := c.GetShardID(ctx, name); err != nil {
+				return nil, err
+			} else if _, err := os.Stat(filepath.Join(options.getChunkDirectory(viewName), id.String())); err == nil {
+				names = append(names, name)
+			}
+		}
+	}
+	var readable []entry.ShardName
+	for index, err := range client.MapShards(names, func(name entry.ShardName) error { return c.CheckReadPermission(ctx, name) }) {
+		if entry.GetCode(err) != entry.CodePermissionDenied {
+			readable = append(readable, names[index])
+		}
+	}
+	return readable, nil
+}
+
+func (v *View) openShard(ctx context.Context, c *client.Client, name entry.ShardName) (*shardView, error) {
 	source, err := newClusterSource(ctx, c, name, v.options)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	shard := newShardView(v, name, source)
 	if v.options.CacheDirectory != "" {
 		if err := shard.openCache(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := shard.attachCluster(source); err != nil {
-		return err
-	}
+	return shard, shard.attachCluster(source)
+}
+
+// addShard replaces the set. Calls must not overlap.
+func (v *View) addShard(shard *shardView) {
 	previous := v.shards.Load()
 	byName := maps.Clone(previous.byName)
-	byName[name] = shard
+	byName[shard.name] = shard
 	v.shards.Store(newShardSet(byName))
 	close(previous.replaced)
-	v.group.Go(func() { shard.runLoop(ctx) })
-	return nil
 }

@@ -28,7 +28,7 @@ const (
 // minPosition, from which the view could start instead. A failure leaves the older ones. preload may be nil.
 func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState, head, minPosition uint64, preload *chunkPreload) {
 	minLength := s.view.options.MaxReplayLength / requestLengthDivisor
-	if start.hasRequestedSnapshot || head <= minPosition+minLength {
+	if head <= minPosition+minLength {
 		return
 	}
 	offer, err := s.findUsableOffer(ctx, 0)
@@ -44,7 +44,6 @@ func (s *shardView) requestRecentSnapshot(ctx context.Context, start *startState
 	if isAttester, err := s.hasAttesterGrant(ctx); length <= maxLength || isAttester || err != nil {
 		return
 	}
-	start.hasRequestedSnapshot = true
 	stallTimeout := max(minStallTimeout, time.Duration(length)*stallTimePerEntry)
 	ctx, cancel := context.WithTimeout(ctx, maxStallTimeoutCount*stallTimeout)
 	defer cancel()
@@ -109,10 +108,8 @@ func (s *shardView) obtainCheckpoint(ctx context.Context, position, head uint64,
 func (s *shardView) waitForAttestations(ctx context.Context, base *snapshotOffer, checkpoint uint64, stallTimeout time.Duration, preload *chunkPreload) error {
 	var lastChunkCount uint64
 	for advancedAt := time.Now(); ; wait.Sleep(ctx, snapshotPollInterval) {
-		progress, err := s.source.AwaitSnapshot(ctx, base.ManifestHash, checkpoint)
-		if err != nil {
-			return err
-		}
+		// Replicas that lack space drop base as soon as its successor is attested, so a failure needs a last search.
+		progress, awaitErr := s.source.AwaitSnapshot(ctx, base.ManifestHash, checkpoint)
 		if preload.addChunks(progress.StoredChunks); progress.ChunkCount != lastChunkCount {
 			lastChunkCount, advancedAt = progress.ChunkCount, time.Now()
 		}
@@ -126,6 +123,8 @@ func (s *shardView) waitForAttestations(ctx context.Context, base *snapshotOffer
 		}
 		if offer, err := s.findUsableOffer(ctx, checkpoint); offer != nil || err != nil {
 			return err
+		} else if awaitErr != nil {
+			return awaitErr
 		} else if isStalled {
 			return fmt.Errorf("no attester uploaded a chunk for %s", stallTimeout)
 		}

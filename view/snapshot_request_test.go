@@ -136,3 +136,58 @@ func TestCachedChunksAreNotRelayedWhileATombstoneIsReadAhead(t *testing.T) {
 		t.Error("a chunk without an erased row is not relayed after the tombstone is applied")
 	}
 }
+
+// evictingSource is a demandSource on replicas that lack space: they drop each snapshot once its successor is attested.
+// beforeRead, if set, is called by the next GetManifest.
+type evictingSource struct {
+	*demandSource
+	attester   *testView
+	beforeRead atomic.Pointer[func()]
+}
+
+func (s *evictingSource) GetManifest(ctx context.Context, hash entry.Hash) (*snapshot.Manifest, error) {
+	if call := s.beforeRead.Swap(nil); call != nil {
+		(*call)()
+	}
+	manifest, err := s.demandSource.GetManifest(ctx, hash)
+	if err == nil && manifest.Checkpoint < s.attester.getStatus().AttestedCheckpoint {
+		return nil, entry.Errorf(entry.CodeNotFound, "manifest %s is evicted", hash)
+	}
+	return manifest, err
+}
+
+func (s *evictingSource) AwaitSnapshot(ctx context.Context, baseHash entry.Hash, minCheckpoint uint64) (viewsource.UploadProgress, error) {
+	// The attestation arrives between a view's search and its next call.
+	wait.Sleep(ctx, 2*time.Second)
+	if _, err := s.GetManifest(ctx, baseHash); err != nil {
+		return viewsource.UploadProgress{}, err
+	}
+	return s.demandSource.AwaitSnapshot(ctx, baseHash, minCheckpoint)
+}
+
+func TestStartTakesTheSuccessorOfASnapshotThatTheReplicasEvict(t *testing.T) {
+	for _, name := range []string{"while it waits", "before its download"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				source := &evictingSource{demandSource: &demandSource{Attester: f.newAttesterSource("attester")}}
+				source.attester = f.openView(source.demandSource, Options{Attest: true})
+				f.admin.AppendEvent("plain", "k", "x")
+				f.appendSnapshot(source.attester)
+				for range 20 {
+					f.admin.AppendEvent("plain", "k", "x")
+				}
+				options, expected := Options{MinAttestationCount: 1, MaxReplayLength: 8 * requestLengthDivisor}, f.Log.GetPosition()+1
+				if name == "before its download" {
+					options.MaxReplayLength = 0
+					source.beforeRead.Store(new(func() { f.appendSnapshot(source.attester) }))
+				}
+				started := f.openView(source, options)
+				testutil.RequireNoError(t, started.WaitUntilReady(t.Context()))
+				if status := started.getStatus(); status.RestoredFrom != expected || name == "while it waits" && len(status.RefusedSnapshots) != 0 {
+					t.Errorf("restored from %d after the refusals %v, expected %d", status.RestoredFrom, status.RefusedSnapshots, expected)
+				}
+			})
+		})
+	}
+}

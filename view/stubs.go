@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -19,6 +20,18 @@ type stubTracker struct {
 	omitted map[eventAddress]struct{}
 	// forgotten holds the keys for which omitted no longer holds.
 	forgotten map[entry.KeyHash]bool
+	// lastCitedPosition is the highest key of cited.
+	lastCitedPosition uint64
+	// unlistedThrough is the position up to which the stubs of attached rows may cite tombstones that cited lacks.
+	unlistedThrough uint64
+}
+
+// errUnlistedStub ends a start whose attached rows may omit content that is not erased.
+var errUnlistedStub = errors.New("a stub in the attached rows may cite a rejected entry")
+
+func (s *stubTracker) addUnlistedTombstones(lastPosition uint64) {
+	s.addTombstone(lastPosition)
+	s.unlistedThrough = lastPosition
 }
 
 func (s *stubTracker) isEmpty() bool { return len(s.cited) == 0 }
@@ -45,7 +58,7 @@ func (s *stubTracker) addTombstone(position uint64) {
 		s.cited, s.omitted, s.forgotten = map[uint64][]eventAddress{}, map[eventAddress]struct{}{}, map[entry.KeyHash]bool{}
 	}
 	if !s.isCited(position) {
-		s.cited[position] = nil
+		s.cited[position], s.lastCitedPosition = nil, max(s.lastCitedPosition, position)
 	}
 }
 

@@ -120,6 +120,8 @@ func (t *table) applyRecord(ctx context.Context, record *client.Record) error {
 	if t.stubs.isCited(record.Position) {
 		t.rejectedTombstones.Store(record.Position, true)
 		return &invalidTombstoneError{position: record.Position}
+	} else if record.Position < t.stubs.unlistedThrough && record.Rejected != nil {
+		return errUnlistedStub
 	}
 	if t.advancePosition(record); len(t.rebuilds.citing) != 0 {
 		t.resumeCitingRebuilds(record.Position)

@@ -172,6 +172,22 @@ func (l Location) Remove() (err error) {
 	return os.RemoveAll(l.ReferencePath)
 }
 
+// ReplaceWith deletes the File, and takes over that of source if there is one. The latter may be open.
+func (l Location) ReplaceWith(source Location) error {
+	if err := l.Remove(); err != nil {
+		return err
+	}
+	if directory, err := source.FindDirectory(); err == nil {
+		// After a kill, the owner file decides which of the two references counts.
+		if err := os.WriteFile(l.ReferencePath, []byte(directory), 0o600); err != nil {
+			return err
+		} else if err := l.writeOwner(directory); err != nil {
+			return err
+		}
+	}
+	return source.Remove()
+}
+
 // removeDirectory deletes the content before the owner file, so that RemoveOrphans finds what a kill leaves.
 func removeDirectory(directory string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(directory, commitName)), os.RemoveAll(filepath.Join(directory, blocksName)), os.RemoveAll(directory))

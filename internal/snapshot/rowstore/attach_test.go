@@ -110,7 +110,7 @@ func stubPendingRows(rows rowMap) rowMap {
 		if row.NeedsRebuild {
 			stub := snapshot.Row{
 				KeyHash: keyHash, FirstPosition: row.FirstPosition, LastPosition: row.LastPosition, Expiry: row.Expiry,
-				HistoryHash: row.HistoryHash, NeedsRebuild: true, ErasedBy: row.LastPosition,
+				HistoryHash: row.HistoryHash, NeedsRebuild: true, ErasedBy: ^row.LastPosition,
 			}
 			rows[keyHash] = stub.Clone()
 		}
