@@ -55,7 +55,7 @@ func (v *View) GetRelayedBytes() uint64 {
 }
 
 func newClusterView(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
-	keptShards, err := listKeptShards(ctx, c, definition.Name, options)
+	keptShards, err := listKeptShards(ctx, c, definition.Name, options, shards)
 	if err != nil {
 		return nil, err
 	}

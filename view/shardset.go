@@ -67,9 +67,10 @@ func (v *View) followNewShards(ctx context.Context, c *client.Client) {
 	}
 }
 
-// listKeptShards returns the shards of options.FollowedCountries that have files in the cache directory, unless the key
+// listKeptShards returns the further shards of options.FollowedCountries that have files in the cache directory, unless the key
 // is known not to read them. Open deletes the files of every shard that it does not start with.
-func listKeptShards(ctx context.Context, c *client.Client, viewName string, options Options) (names []entry.ShardName, _ error) {
+func listKeptShards(ctx context.Context, c *client.Client, viewName string, options Options, namedShards []entry.ShardName) ([]entry.ShardName, error) {
+	var names []entry.ShardName
 	for _, country := range options.FollowedCountries {
 		registry, err := c.GetCachedRegistry(ctx, country)
 		if err != nil {
@@ -78,9 +79,8 @@ func listKeptShards(ctx context.Context, c *client.Client, viewName string, opti
 			continue
 		}
 		for _, name := range registry.ListDataShards() {
-			if id, err := c.GetShardID(ctx, name); err != nil {
-				return nil, err
-			} else if _, err := os.Stat(filepath.Join(options.getChunkDirectory(viewName), id.String())); err == nil {
+			shard, _ := registry.GetShard(name)
+			if _, err := os.Stat(filepath.Join(options.getChunkDirectory(viewName), shard.ID.String())); err == nil && !slices.Contains(namedShards, name) {
 				names = append(names, name)
 			}
 		}

@@ -125,6 +125,7 @@ func (c *startChoice) chooseSource(ctx context.Context) (startSource, *snapshotO
 	offer, err := c.findOffer(ctx, breakEvenPosition)
 	switch {
 	case err != nil:
+		c.shard.logger.Warn("the search for a snapshot failed; the view starts from its own rows", "error", err)
 	case offer != nil && offer.Checkpoint > breakEvenPosition:
 		return sourceSnapshot, offer, nil
 	// An attester can capture only a checkpoint that it passes. Without any snapshot, every one is due.
