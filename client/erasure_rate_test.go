@@ -2,17 +2,17 @@ package client
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestErasureRateFallsWithTheShardsLoad(t *testing.T) {
 	const tombstoneCount = 200
 	tombstone := &entry.Entry{Tombstone: &entry.Tombstone{Targets: make([]entry.Target, entry.MaxTargets)}}
 	for entriesPerSecond, expected := range map[float64]float64{0: maxTargetsPerSecond, 40_000: 40_000, 100_000: minTargetsPerSecond} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			var pacer erasurePacer
 			start := time.Now()
 			for index := range uint64(tombstoneCount) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -48,7 +47,7 @@ func TestWriterFindsAGrantThatWasRenewedJustAfterItsSessionOpened(t *testing.T) 
 }
 
 func TestWriterChangesToALaterRenewalBeforeItsGrantExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.UnixMicro(logtest.NewLog(t).GetClock())))
 		f, expiry := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1)), time.Now().Add(2*time.Minute)
 		expiring := f.Log.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, ExpiresAt: expiry.UnixMicro()})

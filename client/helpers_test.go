@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -39,7 +38,7 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 // runInVirtualTime is newFixture for a test whose outcome depends on a timeout or a sleep.
 func runInVirtualTime(t *testing.T, nodeCount int, test func(*testing.T, *fixture)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, newClusterFixture(t, fakecluster.StartInVirtualTime(t, nodeCount))) })
+	testutil.RunBubble(t, func(t *testing.T) { test(t, newClusterFixture(t, fakecluster.StartInVirtualTime(t, nodeCount))) })
 }
 
 func newClusterFixture(t *testing.T, cluster *fakecluster.Cluster) *fixture {

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -15,7 +14,7 @@ func TestOutboxForgetsOnlyIDsThatAreUnusedByBothClocks(t *testing.T) {
 	startTime := time.Now()
 	f.Log.AdvanceClock(startTime.Sub(time.UnixMicro(f.Log.GetClock())))
 	runOnDay := func(dayCount time.Duration, run func(*testing.T)) {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			time.Sleep(time.Until(startTime.Add(dayCount * day).Round(0)))
 			run(t)
 		})
@@ -47,7 +46,7 @@ func TestOutboxKeepsTheStartOfARunAsLongAsItsEnd(t *testing.T) {
 		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	}
 	pruneOnDay := func(dayCount time.Duration) {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			time.Sleep(time.Until(startTime.Add(dayCount * day).Round(0)))
 			testutil.RequireNoError(t, outbox.PruneUnused(retention))
 		})

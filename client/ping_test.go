@@ -3,7 +3,6 @@ package client
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -30,7 +29,7 @@ func TestPingBeforeTheFirstBatchNamesTheShard(t *testing.T) {
 
 // An entry with a short deadline expires before the Writer's timer, and leaves its attempt in flight.
 func TestEntryAfterAnExpiredOneChecksTheConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		local, _ := net.Pipe()
 		defer local.Close()
 		writer := &Writer{

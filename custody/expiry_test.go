@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -335,7 +334,7 @@ func openSlowView(t *testing.T, source *memorysource.Source) *view.View {
 }
 
 func TestRetriedHoldingsFinishRoundThatExceedsEveryDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		source := memorysource.NewShard(logtest.NewLog(t))
 		writer := source.Log.AddWriter("writer", entry.PermissionAppend)
 		writer.AppendEvents(writer.NewEvent("delivered", "box", `{"holder":"importer"}`))
@@ -356,7 +355,7 @@ func TestRetriedHoldingsFinishRoundThatExceedsEveryDeadline(t *testing.T) {
 }
 
 func TestHoldingsAnswerWhileHistoryOfErasedEventIsUnavailable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		source := memorysource.NewShard(logtest.NewLog(t))
 		writer := source.Log.AddWriter("writer", entry.PermissionAppend)
 		position := writer.AppendEvents(writer.NewEvent("scanned", "other", `{}`), writer.NewEvent("loaded", "box", `{"holder":"carrier"}`))
@@ -370,7 +369,7 @@ func TestHoldingsAnswerWhileHistoryOfErasedEventIsUnavailable(t *testing.T) {
 }
 
 func TestRowAtPositionOfRecentPageNeedsNoHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		source := memorysource.NewShard(logtest.NewLog(t))
 		writer := source.Log.AddWriter("writer", entry.PermissionAppend)
 		position := writer.AppendEvents(writer.NewEvent("loaded", "box", `{"holder":"carrier"}`))
@@ -430,7 +429,7 @@ func TestLimitedHoldingsReflectOnePositionDespiteKeysThatNeedHistory(t *testing.
 }
 
 func TestHoldingsReadHistoryOfChangedContainerOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		v, source, writer := openViewOfReusedTote(t, 3*rowsPerStep)
 		scan := &holdingsScan{shard: viewtest.Shard, party: "carrier", maxCount: 4 * rowsPerStep}
 		page := testutil.Must(runScan(t.Context(), v, 0, scan))

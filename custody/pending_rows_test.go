@@ -51,6 +51,7 @@ func TestHoldingsWithoutHistoriesMatchModelOrAreRefused(t *testing.T) {
 func checkHoldingsDuringRebuilds(t *testing.T, blocksBatches bool) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
+	testutil.LimitProcessors(t)
 	answerCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {

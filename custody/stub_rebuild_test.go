@@ -3,7 +3,6 @@ package custody
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
@@ -16,7 +15,7 @@ import (
 
 func TestShipmentsWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 	const path = "/01/04012345123456/21/"
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		source := memorysource.NewShard(logtest.NewLog(t))
 		writer := source.Log.Admin
 		for _, key := range []string{"box", "https://id.gs1.org" + path + "1", "https://id.gs1.org" + path + "2"} {

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -17,7 +16,7 @@ import (
 
 func TestErasureReachesSharedRowsAfterTheCacheDirectoryGetsAnotherPath(t *testing.T) {
 	for _, isMoved := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, earlier := newFixture(t), newSharedOptions(t)
 			savedPosition, sharedPosition := f.killAfterSave(t, earlier)
 			options, expectedPosition := earlier, sharedPosition
@@ -37,7 +36,7 @@ func TestErasureReachesSharedRowsAfterTheCacheDirectoryGetsAnotherPath(t *testin
 }
 
 func TestEachStartReportsTheSharedRowsOfAnotherUserUntilTheyAreDeleted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), newSharedOptions(t)
 		f.killAfterSave(t, options)
 		directory, foreignParent := filepath.Dir(listSharedFiles(options, "blocks")[0]), filepath.Join(options.SharedMemoryDirectory, "chainlog-other")

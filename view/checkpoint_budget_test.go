@@ -3,7 +3,6 @@ package view
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -12,7 +11,7 @@ import (
 func TestStartStaysWithinMaxReplayLengthWithoutCheckpointBudget(t *testing.T) {
 	const maxReplayLength = 8 * requestLengthDivisor
 	var err error
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		attester := f.openView(f.newAttesterSource("attester"), Options{Attest: true})
 		f.admin.AppendEvent("plain", "k", "x")

@@ -3,10 +3,10 @@ package view
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
 
@@ -24,7 +24,7 @@ func (s overloadedCheckpointSource) EnsureCheckpoint(ctx context.Context, _ uint
 }
 
 func TestStartAbandonsARefusedCheckpointRequestAfterOneStallTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		attester := f.openView(f.newAttesterSource("attester"), Options{Attest: true})
 		f.admin.AppendEvent("plain", "k", "x")

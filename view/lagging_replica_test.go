@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -41,7 +41,7 @@ func (s *minoritySource) GetRecords(ctx context.Context, positions []uint64) ([]
 
 func TestSavedStateSurvivesAStartWithoutAMajority(t *testing.T) {
 	for _, lag := range []uint64{0, 1} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, _ := newRestoreFixture(t)
 			options := Options{CacheDirectory: t.TempDir()}
 			position := f.saveAtHead(f.Source, options)

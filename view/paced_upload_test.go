@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
@@ -29,7 +28,7 @@ func TestUploadRateFollowsTheLog(t *testing.T) {
 	for entriesPerSecond, expected := range map[uint64]float64{
 		0: idleBytesPerSecond, 2000: busyBytesPerSecond, 100_000: 100_000 / entriesPerRow * chunkBytes / rowCount,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			var position atomic.Uint64
 			go func() {
 				for wait.Sleep(t.Context(), time.Millisecond) {

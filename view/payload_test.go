@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -94,7 +93,7 @@ func (s *payloadSource) ReadHistory(ctx context.Context, keyHash entry.KeyHash, 
 }
 
 func TestViewServesBeforeItHasThePayloads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		f.appendSnapshot(f.openAttesters()...)
 		source := &payloadSource{Source: f.Source}
@@ -113,7 +112,7 @@ func TestViewServesBeforeItHasThePayloads(t *testing.T) {
 }
 
 func TestEvictedPayloadIsRefusedOnlyUntilThePayloadPartArrives(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		f.appendSnapshot(f.openAttesters()...)
 		source := &payloadSource{Source: f.Source}
@@ -133,7 +132,7 @@ func TestEvictedPayloadIsRefusedOnlyUntilThePayloadPartArrives(t *testing.T) {
 }
 
 func TestFalsePayloadsAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, position := newPayloadFixture(t)
 		f.appendSnapshot(f.openAttesters()...)
 		unrelatedTombstone := f.admin.EraseKey("unrelated")
@@ -163,7 +162,7 @@ func TestFalsePayloadsAreRefused(t *testing.T) {
 
 func TestReadIsRepeatedIfItsPayloadIsErasedDuringTheFetch(t *testing.T) {
 	for _, expected := range []string{"", "second"} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, position := newPayloadFixture(t)
 			f.appendSnapshot(f.openAttesters()...)
 			source := &payloadSource{Source: f.Source}
@@ -186,7 +185,7 @@ func TestReadIsRepeatedIfItsPayloadIsErasedDuringTheFetch(t *testing.T) {
 }
 
 func TestPayloadPartRestoresNoErasedOrReplacedPayload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, position := newPayloadFixture(t)
 		f.appendSnapshot(f.openAttesters()...)
 		source := &payloadSource{Source: f.Source}
@@ -209,7 +208,7 @@ func TestPayloadPartRestoresNoErasedOrReplacedPayload(t *testing.T) {
 }
 
 func TestViewThatIsKilledWithMissingPayloadsLoadsThemAfterItsRestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		f.appendSnapshot(f.openAttesters()...)
 		options := Options{CacheDirectory: t.TempDir()}
@@ -225,7 +224,7 @@ func TestViewThatIsKilledWithMissingPayloadsLoadsThemAfterItsRestart(t *testing.
 }
 
 func TestPayloadPartOfARevokedAttesterIsPassedOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		attesters := f.openAttesters()
 		f.appendSnapshot(attesters...)
@@ -250,7 +249,7 @@ func TestPayloadPartOfARevokedAttesterIsPassedOver(t *testing.T) {
 }
 
 func TestAwaitedStatesAreAttestedBeforeAnyPayloadIsUploaded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		source := &demandSource{Attester: f.newAttesterSource("attester")}
 		source.awaitedCheckpoint.Store(1)
@@ -270,7 +269,7 @@ func TestAwaitedStatesAreAttestedBeforeAnyPayloadIsUploaded(t *testing.T) {
 }
 
 func TestAttesterWithoutPayloadsPublishesTheSameParts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		attesters := f.openAttesters()
 		f.appendSnapshot(attesters...)
@@ -304,7 +303,7 @@ func FuzzDecodeStoredPayload(f *testing.F) {
 }
 
 func TestStateSizeLimitDoesNotDependOnMissingPayloads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		replacePayload := f.definition.Reduce
 		f.definition.Reduce = func(state []byte, event *Event) ([]byte, error) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -27,7 +26,7 @@ func newPinningDefinition() Definition {
 
 func TestViewsAgreeAfterTheErasureOfAPin(t *testing.T) {
 	for _, hasLaterEvent := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f := newFixture(t)
 			f.definition = newPinningDefinition()
 			source := &blockedHistorySource{Source: f.newAttesterSource("delayed"), unblocked: make(chan struct{})}
@@ -78,7 +77,7 @@ func (s *firstReadBlockedSource) ReadHistory(ctx context.Context, keyHash entry.
 }
 
 func TestAttestersAgreeIfADeadlinePassesDuringARebuild(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.definition = newPinningDefinition()
 		source := &firstReadBlockedSource{blockedHistorySource: blockedHistorySource{Source: f.newAttesterSource("delayed")}}
@@ -119,7 +118,7 @@ func requireCreations(t *testing.T, v *testView) {
 
 func TestViewsAgreeOnRowsThatContinuePastTheirDeadlines(t *testing.T) {
 	for seed := range uint64(12) {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 			f.definition = newPinningDefinition()
 			source := &blockedHistorySource{Source: f.newAttesterSource("delayed"), unblocked: make(chan struct{})}

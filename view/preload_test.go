@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
@@ -72,7 +71,7 @@ func TestAwaitedChunksAreLoadedDuringTheUploadAndKeptOnlyIfAttested(t *testing.T
 	const rowCount, chunkCount = 6, 3
 	for _, tested := range []struct{ hasForgedChunk, isAttesterClosed bool }{{}, {hasForgedChunk: true}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", tested), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f := newFixture(t)
 				f.definition.NewIndex = func() Index { return &forgeryDetector{mirrorIndex{states: map[string]string{}}, t} }
 				source := &listingSource{demandSource: &demandSource{Attester: f.newAttesterSource("attester")}}

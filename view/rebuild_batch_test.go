@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -48,7 +48,7 @@ func TestRowsOfATombstoneAreRebuiltInBatches(t *testing.T) {
 	const keyCount = 200
 	for fault, maxRequestCount := range map[string]int64{"none": maxConcurrentRebuilds, "unavailable history": keyCount / 4, "false history": 2 * keyCount} {
 		t.Run(fault, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f := newFixture(t)
 				source := &batchSource{Source: f.Source}
 				var positions []uint64

@@ -151,7 +151,7 @@ func TestRebuildAfterAStubOfALaterTombstoneDelaysNoOtherKey(t *testing.T) {
 }
 
 func TestAttesterAppliesEntriesAfterACheckpointDuringARebuild(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		source := &blockedHistorySource{Source: f.newAttesterSource("delayed"), unblocked: make(chan struct{})}
 		delayed, other := f.openView(source, Options{Attest: true}), f.openView(f.newAttesterSource("other"), Options{Attest: true})
@@ -174,7 +174,7 @@ func TestAttesterAppliesEntriesAfterACheckpointDuringARebuild(t *testing.T) {
 }
 
 func TestSnapshotWithUnavailableHistoryDelaysNoCompleteSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		v := f.openView(&blockedHistorySource{Source: f.newAttesterSource("attester")}, Options{Attest: true})
 		f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "e1"), 0)
@@ -213,7 +213,7 @@ func (unavailableHistorySource) ReadHistory(ctx context.Context, _ entry.KeyHash
 }
 
 func TestAttesterClosesCapturesWhoseHistoryIsUnavailable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		v := f.openView(unavailableHistorySource{f.newAttesterSource("attester")}, Options{Attest: true})
 		f.admin.EraseEvent("k", f.admin.AppendEvent("plain", "k", "e1"), 0)

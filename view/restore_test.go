@@ -406,7 +406,7 @@ func TestDamagedCacheFileIsFetchedAgainAndDirectoryHasOneUser(t *testing.T) {
 }
 
 func TestChunksOfAnEarlierProcessAreNotRelayedBeforeTheHead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		attester := f.openView(f.newAttesterSource("attester"), Options{Attest: true})
 		f.admin.AppendEvent("plain", "key", "x")

@@ -210,7 +210,7 @@ func TestRepeatedlyRestartedViewEqualsAReplayAndKeepsNoErasedContent(t *testing.
 					testutil.SkipIfShort(t)
 				}
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) {
+				testutil.RunBubble(t, func(t *testing.T) {
 					m := &restartModel{
 						fixture: newFixture(t), t: t, random: rand.New(rand.NewPCG(uint64(seed), uint64(size.paddingBytes))),
 						options: newPrivateOptions(t), bucketCounts: map[uint16]bool{},
@@ -235,7 +235,7 @@ func TestRepeatedlyRestartedViewEqualsAReplayAndKeepsNoErasedContent(t *testing.
 func TestRepeatedlyAttachedViewEqualsAReplayAndKeepsNoErasedContent(t *testing.T) {
 	const cycleCount = 9
 	for seed, paddingBytes := range []int{100, 1000} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			m := &restartModel{fixture: newFixture(t), t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), options: newSharedOptions(t), hasSharedMemory: true}
 			m.definition.Reduce, m.definition.NewIndex = newPaddedReduce(paddingBytes), nil
 			m.attesters = m.openAttesters()

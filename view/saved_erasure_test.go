@@ -38,7 +38,7 @@ func TestResumedViewUpdatesAndErasesRowsInTheirOriginalBuckets(t *testing.T) {
 }
 
 func TestStartDeletesTheFilesThatAKilledCompactionHasReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		f.admin.AppendEvent("plain", "k", "marker")
 		f.saveAtHead(f.Source, options)
@@ -59,7 +59,7 @@ func TestStartDeletesTheFilesThatAKilledCompactionHasReplaced(t *testing.T) {
 }
 
 func TestSavedStateHasNoErasedContentOnceTheTombstoneIsServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		erased := f.admin.AppendEvent("plain", "k", "marker")
 		v := f.requireStart(unreachableHistorySource{f.Source}, options, f.saveAtHead(f.Source, options))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -65,7 +64,7 @@ func TestRestoreFetchesEachCitedTombstoneOnce(t *testing.T) {
 }
 
 func TestResumeOnAnIdleShardVerifiesOnlyRecentEntriesAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		v := f.openView(f.Source, options)
 		for _, entryCount := range []int{1, replayedPerVerifier, 1} {

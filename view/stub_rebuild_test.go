@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -35,7 +34,7 @@ func newStubFixture(t *testing.T) (_ *fixture, eraseEvent func()) {
 
 func TestViewServesOtherKeysWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 	for _, lastType := range []string{"", "scanned", "unpin"} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, eraseEvent := newStubFixture(t)
 			live := f.openView(f.Source, Options{})
 			live.requireState("pincontent;")
@@ -69,7 +68,7 @@ func TestViewServesOtherKeysWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 
 func TestViewStartsWhileTheHistoryOfAStubThatMayHaveExpiredIsUnavailable(t *testing.T) {
 	for lastType, expected := range map[string]string{"scanned": "pin;scanned;", "unpin": ""} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, eraseEvent := newStubFixture(t)
 			eraseEvent()
 			f.admin.AppendEvent(lastType, "k", "")

@@ -2,15 +2,15 @@ package main
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestOverloadStopsAppendOnlyAfterATimeoutWithoutAReceipt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		report := appendReport{app: &application{timeout: defaultTimeout}}
 		overloaded := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeOverloaded, "queued too long")}
 		if report.shouldStopAfter(client.Result{Outcome: client.Saved}) || report.shouldStopAfter(overloaded) {
@@ -23,7 +23,7 @@ func TestOverloadStopsAppendOnlyAfterATimeoutWithoutAReceipt(t *testing.T) {
 }
 
 func TestFailedConditionCountsAsProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		report := appendReport{app: &application{timeout: defaultTimeout}}
 		failed := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeConditionFailed, "the key has a later event")}
 		if report.shouldStopAfter(failed) || report.shouldStopAfter(client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeOverloaded, "queued too long")}) {

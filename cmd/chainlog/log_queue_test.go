@@ -6,14 +6,15 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestBlockedLogKeepsItsFirstLinesAndCountsTheRest(t *testing.T) {
 	const lineBytes, extraCount = 1 << 16, 3
 	const keptCount = maxQueuedLogBytes/lineBytes + 1
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
 		queue := &logQueue{output: writer}
 		queue.startQueuing(func(droppedCount int) { fmt.Fprintln(writer, "dropped", droppedCount) })

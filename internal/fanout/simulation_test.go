@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -106,7 +105,7 @@ func runSimulation(t *testing.T, viewCount int, scenario func(*simulation)) {
 func runSeededSimulation(t *testing.T, seed uint64, viewCount int, scenario func(*simulation)) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		s := &simulation{t: t, seed: seed, log: logtest.NewLog(t)}
 		s.state, s.network.ByteScale = s.log.CopyVerifier(), byteScale
 		s.pages, s.publishTimes = make([][]byte, s.log.GetPosition()+1), make([]time.Time, s.log.GetPosition()+1)

@@ -9,9 +9,10 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 	"unsafe"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestDirectWriterSplitsDataIntoAlignedPieces(t *testing.T) {
@@ -35,7 +36,7 @@ func TestDirectWriterSplitsDataIntoAlignedPieces(t *testing.T) {
 }
 
 func TestDirectWriterIsCongestedOnlyWhileLargeWritesAreSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		var writer DirectWriter
 		for _, phase := range []struct {
 			writeBytes   int

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestReadAheadFetchesEachRecordOnceAndOverlapsRequests(t *testing.T) {
@@ -21,7 +21,7 @@ func TestReadAheadFetchesEachRecordOnceAndOverlapsRequests(t *testing.T) {
 		"equal records":   {func() uint64 { return 1000 }, 3},
 		"short responses": {func() uint64 { return 500 << rand.IntN(4) }, 1},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			var fetchedCount, requestCount atomic.Uint64
 			ahead := &readAhead{requestCount: readAheadCount, ctx: t.Context(), fetchRange: func(_ context.Context, from, to uint64) (nodePage, error) {
 				time.Sleep(roundTripTime)

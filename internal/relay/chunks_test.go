@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,7 +40,7 @@ func (s localChunkService) GetChunk(ctx context.Context, request *connect.Reques
 func TestViewsInTheTreesOfTwoReplicasDoNotWaitForEachOther(t *testing.T) {
 	chunk := snapshot.NewChunk([]snapshot.Row{{FirstPosition: 2, LastPosition: 2, Key: []byte("k"), State: []byte("state")}})
 	for callerIndex := range 2 {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			var shards []*RelayedShard
 			var sources []*chunkSource
 			for index := range 3 {

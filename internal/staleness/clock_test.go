@@ -2,7 +2,6 @@ package staleness
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,7 +27,7 @@ func TestTimeFollowsAMajorityOfTheReplicasClocks(t *testing.T) {
 		"all corrected":             {{shiftClock(ahead), shiftClock(ahead), shiftClock(ahead)}, {shiftClock(ahead), shiftClock(right), shiftClock(right)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f := startFixture(t, 1)
 				if f.trackers[0].CheckTime() == nil {
 					t.Fatal("CheckTime succeeded before any node had reported its clock")
@@ -46,7 +45,7 @@ func TestTimeFollowsAMajorityOfTheReplicasClocks(t *testing.T) {
 }
 
 func TestTimeIgnoresOneSlowClockOfTwo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := startFixture(t, 1)
 		f.setFaults(shiftClock(-time.Hour), shiftClock(0), dropResponse)
 		time.Sleep(DefaultLimit)
@@ -64,7 +63,7 @@ func TestTimeIgnoresOneSlowClockOfTwo(t *testing.T) {
 }
 
 func TestFastClockRaisesTheLatestTimeOnlyWhileNoMajorityContradictsIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := startFixture(t, 1)
 		for _, step := range []struct {
 			third        fault
@@ -80,7 +79,7 @@ func TestFastClockRaisesTheLatestTimeOnlyWhileNoMajorityContradictsIt(t *testing
 }
 
 func TestRegistryAcceptsNoExpiringGrantBeforeAMajorityReportsItsClocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := startFixture(t, 1)
 		f.setFaults(shiftClock(0), dropResponse, dropResponse)
 		tracker := f.monitor.TrackShard(f.state.GetName(), time.Now(), f.localPosition.Load)

@@ -122,7 +122,7 @@ func TestOnlyAFreshMajorityAtAReachedPositionConfirms(t *testing.T) {
 		"withheld entry and a low node": {faults: []fault{reportPosition(initialPosition)}, lag: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f := startFixture(t, 1)
 				f.setFaults(test.faults...)
 				f.shardPosition.Add(test.lag)
@@ -143,7 +143,7 @@ func TestOnlyAFreshMajorityAtAReachedPositionConfirms(t *testing.T) {
 
 func TestCopyThatAlwaysTrailsABusyShardIsAsStaleAsItsLag(t *testing.T) {
 	for _, lag := range []time.Duration{30 * time.Second, 5 * time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f := startFixture(t, 1)
 			for elapsed := time.Duration(0); elapsed < time.Hour; elapsed += time.Second {
 				if f.shardPosition.Add(1); elapsed >= lag {
@@ -159,7 +159,7 @@ func TestCopyThatAlwaysTrailsABusyShardIsAsStaleAsItsLag(t *testing.T) {
 }
 
 func TestRelayThatTrailsServesUntilItLacksARestriction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := startFixture(t, 2)
 		relay, view := f.trackers[0], f.trackers[1]
 		relay.RequireOnlyRestrictions()
@@ -178,7 +178,7 @@ func TestRelayThatTrailsServesUntilItLacksARestriction(t *testing.T) {
 }
 
 func TestLocalReadsStopAtTheNodesErasureDeadlineUnlessTheLimitIsRaised(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := startFixture(t, 1)
 		f.setFaults(dropResponse, dropResponse)
 		time.Sleep(20*time.Minute - time.Second)
@@ -200,7 +200,7 @@ func TestStoredConfirmationFromTheFutureCountsForNothing(t *testing.T) {
 
 func TestRequestCountDoesNotDependOnTheShardCount(t *testing.T) {
 	for _, shardCount := range []int{1, 200} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f := startFixture(t, shardCount)
 			time.Sleep(DefaultLimit - time.Second)
 			requestCount := f.requestCount.Load()

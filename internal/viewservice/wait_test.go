@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,7 +22,7 @@ import (
 )
 
 func TestQueryWaitsAtMostOneMinute(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		log := logtest.NewLog(t)
 		sources := map[entry.ShardName]viewsource.Source{log.Name: memorysource.NewShard(log)}
 		v := testutil.Must(view.OpenSources(custody.NewDefinition(), sources, view.Options{Logger: slog.New(slog.DiscardHandler)}))
@@ -37,7 +36,7 @@ func TestQueryWaitsAtMostOneMinute(t *testing.T) {
 }
 
 func TestClientRepeatsAWaitUntilItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		deadline := time.Now().Add(150 * time.Second)
 		_, err := callUntilDeadline(t.Context(), nil, Query{}, deadline, func(_ context.Context, _ apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[struct{}], error) {
 			time.Sleep(min(time.Duration(query.WaitMs)*time.Millisecond, time.Minute))

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -21,7 +20,7 @@ func (echoTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 func TestPacedClientSendsABodyUnchangedAtItsRate(t *testing.T) {
 	body := bytes.Repeat([]byte("0123456789abcdef"), 1<<16)
 	for bytesPerSecond, expected := range map[int64]time.Duration{0: 0, 1 << 20: time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			start, request := time.Now(), testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://replica.invalid", bytes.NewReader(body)))
 			response, err := paceClient(&http.Client{Transport: echoTransport{}}, bytesPerSecond).Do(request)
 			testutil.RequireNoError(t, err)

@@ -54,7 +54,7 @@ func TestReadAheadReturnsTheRecordsOfItsStream(t *testing.T) {
 	log.AppendCheckpoint()
 	log.Compact()
 	for _, maxBytes := range []int{0, 1, 1 << 30} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			source = memorysource.NewShard(log)
 			stream := viewsource.StartReadAhead(source.NewStream(verifier.New(log.ID)), maxBytes)
 			defer stream.Close()
@@ -95,7 +95,7 @@ func (s *failingStream) ReadRecords(ctx context.Context) ([]client.Record, error
 }
 
 func TestReadAheadReportsAFinalErrorBeforeItsBuffer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		log := logtest.NewLog(t)
 		stream := viewsource.StartReadAhead(&failingStream{Stream: memorysource.NewShard(log).NewStream(verifier.New(log.ID))}, 1<<20)
 		defer stream.Close()

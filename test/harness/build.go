@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -46,10 +45,7 @@ func GetModuleRoot() string {
 }
 
 // IsRaceEnabled reports whether the tests, and so the binary, use the race detector.
-func IsRaceEnabled() bool {
-	build, _ := debug.ReadBuildInfo()
-	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
+func IsRaceEnabled() bool { return testutil.IsRaceEnabled() }
 
 // listSources makes a change to any source file invalidate a cached test result, since the test cache
 // sees only what this process reads.

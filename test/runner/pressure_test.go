@@ -7,14 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestSaturatedQueueUsesHalfOfItsCores(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		startTime := time.Now()
 		var endSeconds []float64
 		q := queue{
@@ -34,7 +33,7 @@ func TestSaturatedQueueUsesHalfOfItsCores(t *testing.T) {
 }
 
 func TestGaugeReportsThePressureOfTheLastInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		gauge := pressureGauge{path: filepath.Join(t.TempDir(), "cpu")}
 		if gauge.isSaturated() {
 			t.Error("isSaturated returned true without a file")

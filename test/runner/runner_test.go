@@ -9,14 +9,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestQueueStartsTheLongestJobsFirstWithinItsCores(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		costs := testutil.Must(parseCosts(`1 1 "build"
 1 1 "failing"
 30 60 "long"

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -24,7 +23,7 @@ var simulatedKey = entry.PublicKey{1}
 
 // runWithMaintenance runs test in virtual time, beside Server.Run. Subscriber n has the address 198.18.0.n.
 func runWithMaintenance(t *testing.T, budget int64, options Options, test func(*testing.T, *testSource)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		var network simnet.Network
 		source, machine := newSource(t, budget, options), network.AddMachine()
 		t.Cleanup(machine.Kill)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -23,7 +24,7 @@ func TestRedirectedRelayIsJudgedByAHeadThatArrivesAfterItsStreamStarts(t *testin
 		"caught up, slow verification": {headSize, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				s := &Subscriber{ctx: t.Context()}
 				streamContext, cancel := context.WithCancelCause(s.ctx)
 				stream := &pageStream{Subscriber: s, sender: sender{"relay", cancel}, kind: redirectedRelay}
@@ -48,7 +49,7 @@ func TestRedirectedRelayIsJudgedByAHeadThatArrivesAfterItsStreamStarts(t *testin
 }
 
 func TestStreamThatWasCutOffWhileItConnectedGivesTheNextMoreTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const handshakeTime = 3 * minLagWindow
 		s := &Subscriber{ctx: t.Context()}
 		s.ObserveHead(100)

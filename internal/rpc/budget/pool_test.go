@@ -22,7 +22,7 @@ type testLease struct {
 }
 
 func runWithPool(t *testing.T, test func(t *testing.T, pool *Pool, acquire func(Owner, int64) *testLease)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		pool := NewPool(Limits{Resource: "bytes", Capacity: 100, OwnerShare: 60, AnonymousShare: 10})
 		go EnforceDeadlines(t.Context(), pool)
 		var leases []*testLease

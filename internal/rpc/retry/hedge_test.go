@@ -5,12 +5,13 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestHedgeAddsAServerAfterEachErrorOrDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const failureDelay = HedgeDelay / 3
 		startTime := time.Now()
 		// Server 0 is silent, 1 fails, and 2 answers. Each sends the time at which it was asked.

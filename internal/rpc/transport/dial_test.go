@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -42,7 +41,7 @@ func TestRequestsToASilentServerShareOneDial(t *testing.T) {
 	network, original := &silentNetwork{}, transport.Network
 	transport.Network = network
 	defer func() { transport.Network = original }()
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		target := transport.Target{Address: "127.0.0.1:1"}
 		client := transport.NewHTTPClient(nil, target)
 		for range 100 {

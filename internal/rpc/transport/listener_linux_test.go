@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,7 +20,7 @@ func TestHandshakesArePacedAndAbandonedOnesCostNothing(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer serverEnd.Close()
 	requireDuration := func(expected time.Duration) {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			queue, startTime := newHandshakeQueue(), time.Now()
 			for range queue.limiter.Burst() + int(queue.limiter.Limit()) {
 				if err := queue.waitForTurn(serverEnd); (err != nil) != (expected == 0) {
@@ -41,7 +40,7 @@ func TestHandshakesArePacedAndAbandonedOnesCostNothing(t *testing.T) {
 
 func TestHandshakesExceedTheRateOnlyWhileTheSchedulerIsIdle(t *testing.T) {
 	for _, isIdle := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			conn, _ := net.Pipe()
 			queue, startTime := newHandshakeQueue(), time.Now()
 			queue.limiter, queue.isIdle = rate.NewLimiter(handshakeRate, 1), func() bool { return isIdle }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -206,7 +205,7 @@ func TestInteractiveEntryPassesABacklogAndARevocationPassesBoth(t *testing.T) {
 }
 
 func TestBackgroundWorkKeepsItsFloorOnlyWhileTheNodeIsCongested(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		var node Node
 		node.recordSample(time.Now(), true)
 		time.Sleep(nodeInterval)

@@ -3,10 +3,10 @@ package commit
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // fetchingShard is a fakeShard that has the index of the key "old" in the object store.
@@ -20,7 +20,7 @@ func (s fetchingShard) FindLastEvents(keyHashes []entry.KeyHash, from uint64) ([
 }
 
 func TestPendingLookupDelaysOnlyItsOwnCondition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		shard, request := startShard(t, NewBudget(64<<20)), &api.AppendRequest{Shard: "nl/rtm"}
 		shard.queue.shard = fetchingShard{shard}
 		for stream, key := range []string{"new", "old"} {

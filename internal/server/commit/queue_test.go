@@ -21,6 +21,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/schedule"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -174,7 +175,7 @@ func countOverloaded(t *testing.T, results []*api.AppendResult) (count int) {
 }
 
 func TestOnlyAnEntryThatCannotBeSavedIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		budget := NewBudget(64 << 20)
 		shard := startShard(t, budget)
 		pending := shard.startAppend(t, buildRequest(0, 6, 10))
@@ -203,7 +204,7 @@ func TestOnlyAnEntryThatCannotBeSavedIsRefused(t *testing.T) {
 }
 
 func TestQuietWriterPassesAFloodingOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		shard := startShard(t, NewBudget(1<<30))
 		const floodCount, entryBytes = 400, 128 << 10
 		shard.startAppend(t, buildRequest(0, floodCount, entryBytes))
@@ -218,7 +219,7 @@ func TestQuietWriterPassesAFloodingOne(t *testing.T) {
 func TestUploadOfManyEventsIsPacedAndPassedByAQuietWriter(t *testing.T) {
 	upload := entry.Entry{Kind: entry.KindEvents, Grant: 1, Sequence: 300, Events: slices.Repeat([]entry.Event{entry.NewEvent("scan", []byte("key"), nil)}, entry.MaxEvents)}
 	upload.Sign(getTestLog().ID, getTestLog().Admin.Signers[0])
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const uploadCount = 100
 		shard := startShard(t, NewBudget(1<<30))
 		shard.startAppend(t, &api.AppendRequest{Entries: slices.Repeat([][]byte{upload.Encode()}, uploadCount)})
@@ -237,7 +238,7 @@ func TestUploadOfManyEventsIsPacedAndPassedByAQuietWriter(t *testing.T) {
 }
 
 func TestStalledShardLeavesBudgetForQuietWritersAndOtherShards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const maxBytes = 8 << 20
 		budget := NewBudget(maxBytes)
 		stalled, other := startShard(t, budget), startShard(t, budget)
@@ -263,7 +264,7 @@ func TestStalledShardLeavesBudgetForQuietWritersAndOtherShards(t *testing.T) {
 }
 
 func TestEntriesThatWaitTooLongAreRefusedUnproposed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		shard := startShard(t, NewBudget(1<<30))
 		pending := shard.startAppend(t, buildRequest(0, 200, 128<<10))
 		time.Sleep(2 * maxQueueDelay)
@@ -275,7 +276,7 @@ func TestEntriesThatWaitTooLongAreRefusedUnproposed(t *testing.T) {
 }
 
 func TestSuccessorsOfAnOverloadedEntryAreNotProposedUntilItIsResent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		budget, signer := NewBudget(64<<20), getTestLog().Admin.Signers[0]
 		shard := startShard(t, budget)
 		source := newWriter(shard.queue, &responseSink{attempts: make([]*attempt, 1), remainingCount: -1})
@@ -306,7 +307,7 @@ func TestSuccessorsOfAnOverloadedEntryAreNotProposedUntilItIsResent(t *testing.T
 }
 
 func TestStreamThatIsNotReadHoldsNoBudgetAndIsClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		budget := NewBudget(64 << 20)
 		shard := startShard(t, budget)
 		clientEnd, serverEnd := net.Pipe()

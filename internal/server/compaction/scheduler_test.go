@@ -58,7 +58,7 @@ func startSchedulerAfter(t *testing.T, replica *fakeReplica, downtime time.Durat
 }
 
 func TestTombstoneIsCompactedWithinOneIntervalDespiteFailures(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		replica := &fakeReplica{compactionDuration: time.Second}
 		s := startScheduler(t, replica)
 		synctest.Wait()
@@ -72,7 +72,7 @@ func TestTombstoneIsCompactedWithinOneIntervalDespiteFailures(t *testing.T) {
 }
 
 func TestReplicaWithoutAMajorityServesUntilTheDeadlineAndAgainAfterCompacting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		replica := &fakeReplica{compactionDuration: 10 * time.Second}
 		replica.lacksMajority.Store(true)
 		s := startScheduler(t, replica)
@@ -94,7 +94,7 @@ func TestReplicaWithoutAMajorityServesUntilTheDeadlineAndAgainAfterCompacting(t 
 }
 
 func TestReplicaThatRestartsWithinTheDeadlineServesWhileItCompacts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		replica := &fakeReplica{compactionDuration: 10 * time.Second}
 		replica.hasBacklog.Store(true)
 		s := startScheduler(t, replica)
@@ -107,7 +107,7 @@ func TestReplicaThatRestartsWithinTheDeadlineServesWhileItCompacts(t *testing.T)
 }
 
 func TestLongCompactionDelaysAnOverdueReplicaOnlyByTheBound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		replica := &fakeReplica{compactionDuration: 10 * maxReturnDelay}
 		replica.hasBacklog.Store(true)
 		s := startSchedulerAfter(t, replica, 2*testDeadline)
@@ -122,7 +122,7 @@ func TestLongCompactionDelaysAnOverdueReplicaOnlyByTheBound(t *testing.T) {
 }
 
 func TestWallClockBehindTheConfirmationDoesNotExtendTheDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		replica := &fakeReplica{}
 		replica.lacksMajority.Store(true)
 		s := startSchedulerAfter(t, replica, -10*testDeadline)

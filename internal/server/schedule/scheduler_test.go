@@ -7,13 +7,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const testInterval = 8 * time.Millisecond
 
 func runScheduler(t *testing.T, test func(t *testing.T, s *Scheduler, flushCount *atomic.Int32)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		var flushCount atomic.Int32
 		s := New(Config{RoundInterval: testInterval, ReadRequests: func(time.Duration) {}, Flush: func() { flushCount.Add(1) }})
 		defer s.Close() //nolint:errcheck // It never fails.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -36,7 +37,7 @@ func (f *fakeSyncTarget) startScheduler(t *testing.T) *syncScheduler {
 }
 
 func TestChangesShareOneSyncAndAnIdleStoreGetsNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		var target fakeSyncTarget
 		s := target.startScheduler(t)
 		for range 100 {
@@ -52,7 +53,7 @@ func TestChangesShareOneSyncAndAnIdleStoreGetsNone(t *testing.T) {
 }
 
 func TestLogIsRewrittenOnlyAfterASuccessfulSync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		var target fakeSyncTarget
 		target.failureCount.Store(4)
 		s := target.startScheduler(t)
@@ -68,7 +69,7 @@ func TestLogIsRewrittenOnlyAfterASuccessfulSync(t *testing.T) {
 }
 
 func TestSmallSyncsOfAllShardsShareOneRateUnlessUrgent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		target := fakeSyncTarget{smallSyncTicks: time.Tick(time.Second)}
 		schedulers := make([]*syncScheduler, 100)
 		for i := range schedulers {

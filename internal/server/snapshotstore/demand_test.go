@@ -2,7 +2,6 @@ package snapshotstore
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -11,7 +10,7 @@ import (
 )
 
 func TestUploadsLearnTheLowestRecentDemandOfTheirVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		store := testutil.Must(loadShardStore(t.TempDir()))
 		baseHash, uploadID, otherID := entry.Hash{1}, entry.Hash{2}, entry.Hash{3}
 		for hash, manifest := range map[entry.Hash]*snapshot.Manifest{baseHash: {Checkpoint: 10}, uploadID: {Checkpoint: 20}, otherID: {Checkpoint: 20, ViewVersion: 2}} {
@@ -55,7 +54,7 @@ func TestUploadsLearnTheLowestRecentDemandOfTheirVersion(t *testing.T) {
 }
 
 func TestMissingChunkIsAwaitedOnlyDuringADemand(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		store, baseHash, chunkHash := testutil.Must(loadShardStore(t.TempDir())), entry.Hash{1}, entry.Hash{2}
 		store.manifests[baseHash] = newStoredManifest(&snapshot.Manifest{Checkpoint: 10}, time.Now())
 		requireWait := func(expected time.Duration) {

@@ -84,7 +84,7 @@ func TestDurableRecordsSurviveIOErrorsAndPowerLoss(t *testing.T) {
 	testutil.SkipIfShort(t)
 	options := newTestOptions(t)
 	for seed := range uint64(100) {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			t.Logf("seed %d", seed)
 			random, d := rand.New(rand.NewPCG(seed, 0)), newMemoryDisk()
 			model := &crashModel{endsAppend: map[uint64]bool{0: true}, firstRequired: 1}

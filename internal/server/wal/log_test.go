@@ -107,7 +107,7 @@ func TestConcurrentAppendsAreReplayedFromRealFiles(t *testing.T) {
 }
 
 func TestQuietLogPreallocatesTwoSmallFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d := newMemoryDisk()
 		l, _, _ := openTestLog(t, d, Options{MarkerPath: newTestOptions(t).MarkerPath})
 		for range 3 * minFileSize / blockSize {
@@ -127,7 +127,7 @@ func TestQuietLogPreallocatesTwoSmallFiles(t *testing.T) {
 }
 
 func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d := newMemoryDisk()
 		l, _, _ := openTestLog(t, d, newTestOptions(t))
 		appendEach(t, l, "first")
@@ -158,7 +158,7 @@ func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
 }
 
 func TestBacklogIsSyncedInBoundedBatchesAndIsNoStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const batchCount, operationDuration = 4, 100 * time.Millisecond
 		d := newMemoryDisk()
 		l, _, _ := openTestLog(t, d, newTestOptions(t))
@@ -186,7 +186,7 @@ func TestBacklogIsSyncedInBoundedBatchesAndIsNoStall(t *testing.T) {
 }
 
 func TestFullDiskDelaysWritesUntilThereIsSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d, options := newMemoryDisk(), newTestOptions(t)
 		d.freeBytes = 1 << 20
 		l, _, _ := openTestLog(t, d, options)
@@ -219,7 +219,7 @@ func TestFullDiskDelaysWritesUntilThereIsSpace(t *testing.T) {
 }
 
 func TestFailedSyncIsFatalAndNeverRetried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d, options := newMemoryDisk(), newTestOptions(t)
 		var failureCount atomic.Int32
 		options.OnFailure = func(error) { failureCount.Add(1) }
@@ -241,7 +241,7 @@ func TestFailedSyncIsFatalAndNeverRetried(t *testing.T) {
 }
 
 func TestEraseLeavesNoDroppedBytesInRecycledFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d, options := newMemoryDisk(), newTestOptions(t)
 		l, _, _ := openTestLog(t, d, options)
 		for range 60 {
@@ -271,7 +271,7 @@ func TestEraseLeavesNoDroppedBytesInRecycledFiles(t *testing.T) {
 }
 
 func TestPrepareEraseStopsRecyclingUntilErase(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d := newMemoryDisk()
 		l, _, _ := openTestLog(t, d, newTestOptions(t))
 		appendAndDrop := func() (isRecycled bool) {
@@ -296,7 +296,7 @@ func TestPrepareEraseStopsRecyclingUntilErase(t *testing.T) {
 }
 
 func TestRotateAfterPrepareEraseDoesNotWaitForAQueuedDrop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		d := newMemoryDisk()
 		l, _, _ := openTestLog(t, d, newTestOptions(t))
 		// After the second round, every spare is a recycled file.

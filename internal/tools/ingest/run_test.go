@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -58,7 +57,7 @@ func TestOutboxIDsOfEPCISEventsAreThoseOfTheFirstRelease(t *testing.T) {
 }
 
 func TestFailedUploadIsDueAgainWhileTheInputIsIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*uploadRetryInterval)
 		defer cancel()
 		run := Run{uploadErr: context.DeadlineExceeded, uploadTime: time.Now()}

@@ -2,17 +2,17 @@ package ingest
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const defaultTimeout = 10 * time.Second
 
 func TestSendWindowFillsASlowLinkWithinTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const entryCount, transferTime, roundTripTime = 30_000, time.Millisecond, 100 * time.Millisecond
 		window, events, startTime := NewSendWindow(defaultTimeout), []entry.Event{{Payload: make([]byte, 1000)}}, time.Now()
 		var latency time.Duration
@@ -31,7 +31,7 @@ func TestSendWindowFillsASlowLinkWithinTheTimeout(t *testing.T) {
 }
 
 func TestSendWindowDoesNotGrowWhileItIsUnused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		window := NewSendWindow(defaultTimeout)
 		for range 600 {
 			window.AdmitEntry([]entry.Event{{Payload: make([]byte, 2000)}}, func(client.Result) {})(client.Result{Outcome: client.Saved})
@@ -43,7 +43,7 @@ func TestSendWindowDoesNotGrowWhileItIsUnused(t *testing.T) {
 }
 
 func TestSendWindowIgnoresThePayloadOfAFailedCondition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		window := NewSendWindow(defaultTimeout)
 		failed := client.Result{Outcome: client.Refused, Err: entry.Errorf(entry.CodeConditionFailed, "the key has a later event")}
 		for range 5 {

@@ -60,7 +60,7 @@ func TestRepeatOfARefusedRequestIsNotUnknownInAnOutage(t *testing.T) {
 }
 
 func TestOnlyARequestThatIsBeingStoredWaitsForTheDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		stored, other := newRequest("stored", Content{}), newRequest("other", Content{})
 		u := &uploader{outbox: testutil.Must(client.OpenOutbox(t.TempDir(), "nl/rtm")), storingBatch: []*request{stored}, stored: make(chan struct{})}
 		defer func() { testutil.RequireNoError(t, u.outbox.Close()) }()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -15,7 +14,7 @@ import (
 
 func TestRunningProxyKeepsNoPayloadOfAFinishedRequest(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		cluster, directory := fakecluster.StartInVirtualTime(t, 1), t.TempDir()
 		signer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, TypePrefixes: []string{"saved"}}).Signers[0]
 		appender := testutil.Must(OpenAppender(cluster.NewClient(signer), directory, time.Hour))

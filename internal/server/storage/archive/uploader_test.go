@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,7 +140,7 @@ type testShard struct {
 func runWithShard(t *testing.T, test func(*testing.T, *testShard)) {
 	// Their channels must not belong to one test's virtual time.
 	testutil.Must(getDecoder().DecodeAll(getEncoder().EncodeAll([]byte{1}, nil), nil))
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		s := &testShard{t: t, history: logtest.NewLog(t), observer: &memoryBucket{memoryStore: &memoryStore{objects: map[string][]byte{}, uploads: map[string]bool{}}}}
 		store := testutil.Must(storage.Open("/storage", storage.Options{Logger: slog.New(slog.DiscardHandler), MaintenanceBytesPerSecond: math.MaxInt, FileSystem: vfs.NewMem()}))
 		defer func() { testutil.RequireNoError(t, store.Close()) }()

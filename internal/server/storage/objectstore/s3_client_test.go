@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -119,7 +118,7 @@ func TestDeletionNamesTheNullVersion(t *testing.T) {
 func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 	setEnvironmentKey(t, "test-key", "test-secret")
 	for _, interval := range []time.Duration{partTimeout / 2, 2 * partTimeout} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			bucket := testutil.Must(openWithHandler("region=eu-west-1", func(response http.ResponseWriter, request *http.Request) {
 				if !request.URL.Query().Has("partNumber") {
 					_, _ = io.WriteString(response, "<Result><Bucket>bucket</Bucket><UploadId>1</UploadId></Result>")

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/url"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -37,7 +36,7 @@ func (slowBody) Close() error { return nil }
 func TestReadTimesOutOnlyWithoutProgress(t *testing.T) {
 	setEnvironmentKey(t, "test-key", "test-secret")
 	for _, interval := range []time.Duration{requestTimeout / 2, 2 * requestTimeout} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			bucket := testutil.Must(newS3Bucket(testutil.Must(url.Parse("s3://bucket/archive?endpoint=https://store.invalid&region=nl")), slowTransport{interval}))
 			data, err := bucket.ReadRange(t.Context(), "a/object", 0, 5)
 			if isExpected := interval < requestTimeout; (err == nil && string(data) == "xxxxx") != isExpected {
