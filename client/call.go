@@ -207,6 +207,10 @@ func collectAnswers[T any](ctx context.Context, c *Client, shard entry.ShardName
 		if listedBy != nil && !slices.Equal(listedBy.state.ListReplicaNodes(shard), c.cluster.countries[shard.GetCountry()].current.Load().state.ListReplicaNodes(shard)) {
 			return errRegistryChanged
 		}
+		if listedBy != nil && latest.Code == entry.CodeUnknownShard {
+			// That code is final only from the registry, which lists this shard.
+			latest = entry.Errorf(entry.CodeUnavailable, "node %s: %s", nodeName, latest.Message)
+		}
 		failure = retry.SelectFailure(failure, latest)
 		if latest.Code.IsIntegrityFailure() {
 			c.cluster.logger.Warn("a node's answer does not verify", "shard", shard, "node", nodeName, "error", latest)

@@ -68,6 +68,13 @@ func (e *pendingEntry) applyResolution(resolution conditionResolution) {
 	}
 }
 
+// unresolveCondition reverses applyResolution, if the entry has a resolved condition.
+func (e *pendingEntry) unresolveCondition() {
+	if e.ifLastPosition != nil && !e.isUnresolved {
+		e.ifLastPosition, e.countryPosition, e.isUnresolved = new(*e.ifLastPosition+e.countryPosition), 0, true
+	}
+}
+
 func (p *pipeline) needsResolution(pending *pendingEntry) bool {
 	return pending.isUnresolved && (!p.isInCountry || pending.requiresPort) && !pending.hasResult()
 }

@@ -183,8 +183,8 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 		if pending.hasResult() && !pending.isSequenceUsed {
 			pending.content, pending.ifLastPosition = entry.Entry{Kind: entry.KindEvents}, nil
 		}
-		if p.isInCountry && pending.ifLastPosition != nil && !pending.isUnresolved {
-			pending.ifLastPosition, pending.countryPosition, pending.isUnresolved = new(*pending.ifLastPosition+pending.countryPosition), 0, true
+		if p.isInCountry {
+			pending.unresolveCondition()
 		}
 		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition})
 		pending.restartTimeout(p.receiptTime)

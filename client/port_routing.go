@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -108,6 +109,8 @@ func (s *sender) followRoute(failure *entry.Error) *entry.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
+	case s.leaveLostShard():
+		return nil
 	case len(s.pipeline.numbered) > 0:
 	case s.pipeline.isInCountry:
 		if failure.Code == entry.CodeMoved {
@@ -142,6 +145,53 @@ func (s *sender) leaveFailedCountry() {
 	if _, isRegistered := snapshot.state.GetShard(s.shard); isRegistered && len(s.pipeline.numbered) == 0 {
 		s.setTarget(s.shard)
 	}
+}
+
+// leaveCountryForOpenPort moves to the port, and returns true, if that is open and the country's shard has saved nothing
+// since a failure. Every numbered entry must have its result: it then precedes the split, or is never saved.
+// The caller holds the mutex, which this releases meanwhile.
+func (s *sender) leaveCountryForOpenPort() bool {
+	p := &s.pipeline
+	if !p.isInCountry || p.lastFailure == nil || p.inFlightCount > 0 || slices.ContainsFunc(p.numbered, func(e *pendingEntry) bool { return !e.hasResult() }) {
+		return false
+	}
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(s.ctx, connectTimeout)
+	defer cancel()
+	snapshot, err := s.client.cluster.loadRegistry(ctx, s.shard.GetCountry(), 0)
+	isOpen := false
+	if err == nil {
+		port, _ := snapshot.state.GetShard(s.shard)
+		isOpen = port.Inherits && s.client.checkOpen(ctx, route{snapshot, s.shard, port.ID}) == nil
+	}
+	if s.mutex.Lock(); isOpen {
+		p.numbered, p.sendIndex, p.hasFailed = nil, 0, false
+		s.moveToPort()
+	} else {
+		s.client.cluster.requestRegistryCheck(s.shard.GetCountry())
+	}
+	return isOpen
+}
+
+// leaveLostShard starts the routing again, and returns true, if a recovery has removed or replaced the target.
+// Nothing that is signed for that shard can be saved any more. The caller holds the mutex.
+func (s *sender) leaveLostShard() bool {
+	target := s.getTarget()
+	if s.pipeline.inFlightCount > 0 || target == s.client.cluster.getShard(target.name) {
+		return false
+	}
+	cause := entry.Errorf(entry.CodeUnknownShard, "a recovery has lost the shard %s for which the entry was made", target.name)
+	s.pipeline.endSession(cause)
+	s.pipeline.hasFailed, s.pipeline.sendIndex, s.isSplit = false, 0, false
+	for _, pending := range s.pipeline.waiting {
+		// Other kinds name positions of the lost shard.
+		if pending.unresolveCondition(); !pending.isProbe && pending.content.Kind != entry.KindEvents {
+			s.pipeline.abandon(pending, cause)
+		}
+	}
+	s.setTarget(s.shard)
+	s.startDelivery()
+	return true
 }
 
 // moveToPort leaves the country's shard for good. The caller holds the mutex.

@@ -288,8 +288,12 @@ func newRegistrySnapshot(base *registrySnapshot, replay *verifier.Verifier, head
 func (c *country) publish(snapshot *registrySnapshot, source Endpoint) {
 	snapshot.locator = c.locator
 	for current := c.current.Load(); current.isBefore(snapshot); current = c.current.Load() {
-		if c.current.CompareAndSwap(current, snapshot) && current == nil {
+		switch {
+		case !c.current.CompareAndSwap(current, snapshot):
+		case current == nil:
 			go c.keepCurrent(source)
+		case snapshot.abandoned != current.abandoned:
+			c.cluster.dropLostShards(current.state, snapshot.state)
 		}
 	}
 }

@@ -62,3 +62,14 @@ func (c *country) reconcileWithHead(ctx context.Context, head proof.Head) (err e
 	}
 	return err
 }
+
+// dropLostShards discards the sharedShard of each shard of previous that a recovery has removed or replaced in current.
+func (c *cluster) dropLostShards(previous, current *Registry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shard := range previous.ListShards() {
+		if successor, _ := current.GetShard(shard.Name); successor.ID != shard.ID {
+			delete(c.shards, shard.Name)
+		}
+	}
+}

@@ -19,9 +19,6 @@ const (
 	maxBatchBytes   = 1 << 20
 	// minEntriesPerSigner is the signing work, about 0.4 ms, that justifies another goroutine.
 	minEntriesPerSigner = 32
-	// writerStateMaxAge is how long a Writer refuses entries that no grant allows without asking
-	// the shard again.
-	writerStateMaxAge = time.Second
 )
 
 // sender is the part of a Writer that connects, signs and writes. It has a goroutine only while it
@@ -37,6 +34,9 @@ type sender struct {
 	hasRoute    bool
 	state       *writerState
 	endedGrants endedGrants
+	// stateRequestTime precedes the request for state, and verdictTime follows the latest verdict in endedGrants.
+	// Neither of them refuses an entry that was queued later, since a new grant may precede that entry.
+	stateRequestTime, verdictTime time.Time
 	// previousGrant is the grant of the latest session.
 	previousGrant uint64
 	// idleSessions holds, by grant, the sessions that ended only because an entry needed another grant.
@@ -169,12 +169,23 @@ func (s *sender) confirmFirstFailure() {
 
 func (s *sender) recoverFromFailure() {
 	s.mutex.Lock()
+	// An entry's signature covers the shard's ID, so another shard of that name finds it invalid.
+	if failure := s.pipeline.getFirstFailure(); failure != nil && failure.Code == entry.CodeInvalidSignature {
+		s.mutex.Unlock()
+		_, _, _ = s.client.cluster.refreshRegistry(s.ctx, s.shard.GetCountry()) // After an error the failure stands.
+		s.mutex.Lock()
+	}
+	if s.leaveLostShard() {
+		s.mutex.Unlock()
+		return
+	}
 	s.confirmFirstFailure()
 	if failure := s.pipeline.getFirstFailure(); failure != nil && classifyRefusal(failure.Code) == refusalGrantEnded {
 		// A rotation can return the grant to the key, so only the next state excludes it.
 		if s.state, s.endedGrants.latestVerdict = nil, failure; failure.Code != entry.CodeWrongKey || s.pipeline.session.grant.Position == entry.RootGrant {
 			s.endedGrants.add(s.pipeline.session.grant.Position, failure)
 		}
+		s.verdictTime = time.Now()
 	}
 	if s.pipeline.firstSequence != s.failedSequence {
 		s.failedSequence = s.pipeline.firstSequence
@@ -199,6 +210,7 @@ func (s *sender) openSession() error {
 		return nil
 	}
 	pending, targets := s.pipeline.waiting[0], s.pipeline.listWaitingTargets()
+	queueTime := pending.queueTime
 	s.endTurn()
 	if current := s.pipeline.session; current != nil {
 		if s.idleSessions == nil {
@@ -208,12 +220,18 @@ func (s *sender) openSession() error {
 	}
 	s.mutex.Unlock()
 
-	if !s.isStateSufficient(&pending.content) {
+	if !s.isStateSufficient(&pending.content, queueTime) {
 		if err := s.refreshState(pending.content, targets); err != nil {
 			return err
 		}
 	}
 	grant, refusal := s.state.selectGrant(&pending.content, s.options.Grant, s.endedGrants)
+	if refusal != nil && s.verdictTime.Before(queueTime) {
+		// After a recovery, a new grant can have the position of an ended one.
+		if listed, err := s.state.selectGrant(&pending.content, s.options.Grant, endedGrants{}); err == nil {
+			grant, refusal, s.endedGrants = listed, nil, endedGrants{}
+		}
+	}
 	var next *session
 	if refusal == nil && s.idleSessions[grant.Position].session == nil {
 		if next = s.startTurn(s.getTarget().getStreamPool(grant.Position), grant); next == nil {
@@ -231,8 +249,9 @@ func (s *sender) openSession() error {
 	return nil
 }
 
-// isStateSufficient reports whether the known state refuses content, or selects the grant of an idle or yielded session for it.
-func (s *sender) isStateSufficient(content *entry.Entry) bool {
+// isStateSufficient reports whether the known state refuses content that was queued at queueTime, or selects
+// the grant of an idle or yielded session for it.
+func (s *sender) isStateSufficient(content *entry.Entry, queueTime time.Time) bool {
 	if s.state == nil {
 		return false
 	}
@@ -241,7 +260,7 @@ func (s *sender) isStateSufficient(content *entry.Entry) bool {
 		return !grant.isRenewalDue() && (s.idleSessions[grant.Position].session != nil || s.hasYielded && grant.Position == s.previousGrant)
 	}
 	_, hasTarget := getTarget(content)
-	return !hasTarget && !s.state.isPartial && s.state.incompleteAcceptance == nil && time.Since(s.state.fetchTime) < writerStateMaxAge
+	return !hasTarget && !s.state.isPartial && s.state.incompleteAcceptance == nil && s.stateRequestTime.After(queueTime)
 }
 
 // switchSession starts next, or resumes the idle session of grant. The caller holds the mutex.
@@ -262,7 +281,7 @@ func (s *sender) switchSession(grant HeldGrant, next *session) {
 // refreshState fetches the grants up to one that allows content. It replaces the connection, because
 // only a new stream can ask for the state.
 func (s *sender) refreshState(content entry.Entry, targets []uint64) error {
-	ended := s.endedGrants
+	ended, requestTime := s.endedGrants, time.Now()
 	findRefusal := func(state *writerState) *entry.Error {
 		_, refusal := state.selectGrant(&content, s.options.Grant, ended)
 		return refusal
@@ -283,13 +302,17 @@ func (s *sender) refreshState(content entry.Entry, targets []uint64) error {
 		return nil
 	})
 	if err == nil {
-		s.state = connection.state
+		s.state, s.stateRequestTime = connection.state, requestTime
 	}
 	return err
 }
 
 func (s *sender) sendBatch() error {
 	s.mutex.Lock()
+	if s.leaveCountryForOpenPort() {
+		s.mutex.Unlock()
+		return nil
+	}
 	connection := s.connection
 	if connection == nil {
 		s.mutex.Unlock()

@@ -319,3 +319,13 @@ func TestProxyFollowsAPortsSplit(t *testing.T) {
 		t.Errorf("expected 4 events: %s", history)
 	}
 }
+
+func TestProxySavesAKeyedConditionOfAPortWithoutAShard(t *testing.T) {
+	t.Parallel()
+	proxy := startProxy(t, harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1}))
+	for index, expected := range []int{http.StatusOK, http.StatusPreconditionFailed} {
+		if answer := proxy.getAnswer("append?shard=nl/ams", formatRelease(0), "Idempotency-Key", fmt.Sprint(index)); answer.status != expected {
+			t.Errorf("answer %d is %+v, expected status %d", index, answer, expected)
+		}
+	}
+}

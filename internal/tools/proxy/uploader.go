@@ -65,7 +65,11 @@ func newRequest(idempotencyKey string, content Content) *request {
 func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Result {
 	// A queued condition that cannot be resolved now would delay all later requests.
 	if pending.IfLastPosition != nil && len(pending.Events) > 0 && u.isUnqueued(pending) {
-		_, err := u.client.ResolveCondition(ctx, u.shard, pending.Events[0].Key, *pending.IfLastPosition)
+		// The country's shard judges the condition of a port that is not open.
+		writeShard, err := u.client.ResolveWriteShard(ctx, u.shard)
+		if err == nil && writeShard == u.shard {
+			_, err = u.client.ResolveCondition(ctx, u.shard, pending.Events[0].Key, *pending.IfLastPosition)
+		}
 		if code := entry.GetCode(err); retry.IsRetriable(code) || code == entry.CodeUnsupportedVersion {
 			return u.getUnansweredResult(pending, err)
 		}
