@@ -163,17 +163,32 @@ export class Country {
           probing.abort();
         }
       }
-      if (integrityError && registry.getReplicas(shard).every(({ name }) => faultyNodes.has(name)))
-        throw integrityError;
+      if (integrityError && registry.getReplicas(shard).every(({ name }) => faultyNodes.has(name))) {
+        // A registry that a recovery has abandoned makes every honest answer fail.
+        await this.refreshRegistry(signal);
+        if (this.registry === registry) throw integrityError;
+        faultyNodes.clear();
+        integrityError = undefined;
+      }
       await sleepUntilAborted(backoffMs * (0.5 + Math.random() / 2), signal);
-      // The shard may have moved. If no source answers, the next round uses the registry that is known.
-      await this.fetchFromAnySource(signal, () => undefined).catch(() => undefined);
+      // The shard may have moved.
+      await this.refreshRegistry(signal);
       if (signal.aborted) {
         throw (
           integrityError ?? new ChainlogError("timeout", `${shard}: ${lastError?.message ?? "no attempt was made"}`)
         );
       }
     }
+  }
+
+  /** Updates the registry from the first source that answers. If none does, the known registry stays. */
+  async refreshRegistry(signal: AbortSignal): Promise<void> {
+    await this.fetchFromAnySource(signal, () => undefined).catch(() => undefined);
+  }
+
+  /** Reports whether the known registry lists `shard` with the ID `shardId`. */
+  hasShard(shard: string, shardId: Buffer): boolean {
+    return this.registry?.hasShard(shard) === true && this.registry.getShard(shard).id.equals(shardId);
   }
 
   close(): void {

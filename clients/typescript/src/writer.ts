@@ -119,7 +119,9 @@ export async function submitEntry(
       resolution ??= await resolveCondition(country, shard, getFirstKey(entry), condition.lastPosition, signal).catch(
         (error: unknown) => {
           // Resolving needs a live grant, whereas the receipt of an earlier attempt does not.
-          if (error instanceof ChainlogError && error.code === "permission_denied") return undefined;
+          // Another key's lack of one says nothing about the entry.
+          const isSigner = decodeEntry(entry).signatures.some(({ key }) => key.equals(country.key.publicKey));
+          if (isSigner && error instanceof ChainlogError && error.code === "permission_denied") return undefined;
           throw error;
         },
       );
@@ -208,6 +210,8 @@ interface Header {
  */
 export class Writer {
   private route: Route | undefined;
+  /** The ID of the route's shard, once it is known. */
+  private shardId: Buffer | undefined;
   /** The grant of the latest entry. The node then lists no grant from an unrelated issuer, even after that one is pruned. */
   private previousGrant = 0n;
   /** The key may have accepted more than `grants`, because the port did not reach its country's shard. */
@@ -216,6 +220,8 @@ export class Writer {
   private grants: WriterGrant[] | undefined;
   /** The header of the latest entry whose outcome is unknown. */
   private unsettled: Header | undefined;
+  /** The latest attempt used no sequence number. */
+  private hasFailed = false;
   private lastAppend: Promise<unknown> = Promise.resolve();
   private queueLength = 0;
 
@@ -275,17 +281,47 @@ export class Writer {
   ): Promise<AppendResult> {
     for (;;) {
       const usesCachedGrants = this.grants !== undefined;
+      this.leaveLostShard();
       const result = await this.signAndSubmit(events, lastPosition, signal);
       if (hasUsedSequence(result)) return result;
       this.grants = undefined;
       if (result.outcome === "refused" && result.error.code === "moved" && this.route?.forPort !== undefined) {
-        [this.route, this.previousGrant, this.unsettled] = [{ shard: this.shard }, 0n, undefined];
+        this.setRoute({ shard: this.shard });
         continue;
       }
+      // An entry's signature covers the shard's ID, so another shard of that name finds it invalid.
+      if (result.outcome !== "saved" && result.error.code === "invalid_signature")
+        await this.country.refreshRegistry(signal);
+      if (this.leaveLostShard() && !signal.aborted) continue;
+      this.hasFailed = true;
       // Only a refused entry may be signed again. Its grant or sequence number may have been stale.
       const isStale = usesCachedGrants || (result.outcome === "refused" && isStaleStateRefusal(result.error));
       if (result.outcome === "unknown" || !isStale || signal.aborted) return result;
     }
+  }
+
+  /** Discards all that belongs to the previous route. */
+  private setRoute(route: Route | undefined): void {
+    this.route = route;
+    [this.shardId, this.grants, this.previousGrant, this.unsettled] = [undefined, undefined, 0n, undefined];
+  }
+
+  /** Drops the route, and returns true, if a recovery has removed or replaced its shard. That shard saves nothing any more. */
+  private leaveLostShard(): boolean {
+    const isLost = !!this.route && !!this.shardId && !this.country.hasShard(this.route.shard, this.shardId);
+    if (isLost) this.setRoute(undefined);
+    return isLost;
+  }
+
+  /** Returns the route. After a failure in the country's shard, it changes to the port if that has opened. */
+  private async updateRoute(signal: AbortSignal): Promise<Route> {
+    if (this.hasFailed && this.route?.forPort !== undefined) {
+      const checkSignal = AbortSignal.any([signal, AbortSignal.timeout(this.timeoutMs / 2)]);
+      const found = await findRoute(this.country, this.shard, checkSignal).catch(() => undefined);
+      if (found && found.forPort === undefined) this.setRoute(found);
+    }
+    this.hasFailed = false;
+    return (this.route ??= await findRoute(this.country, this.shard, signal));
   }
 
   private async signAndSubmit(
@@ -294,10 +330,10 @@ export class Writer {
     signal: AbortSignal,
   ): Promise<AppendResult> {
     try {
-      const route = (this.route ??= await findRoute(this.country, this.shard, signal));
+      const route = await this.updateRoute(signal);
       const registry = await this.country.getRegistry(route.shard, signal);
+      const shardId = (this.shardId = registry.getShard(route.shard).id);
       const grant = await this.selectGrant(route, events, signal);
-      const shardId = registry.getShard(route.shard).id;
       await this.fenceUnsettled(route.shard, shardId, grant.position, signal);
       const isSum = registry.hasPredecessor(route.shard);
       let resolution: Resolution | undefined;
