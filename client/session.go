@@ -67,7 +67,6 @@ type writerState struct {
 	publicKey   entry.PublicKey
 	grants      []HeldGrant
 	rootStreams []*api.StreamState
-	fetchTime   time.Time
 	// endedGrant is why the key's newest ended grant is not live, and revokedAt the position of its
 	// revocation. Both are zero if the shard knows no such grant.
 	endedGrant *entry.Error
@@ -305,7 +304,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 }
 
 func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool) {
-	if s.fetchTime = time.Now(); isFirst {
+	if isFirst {
 		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
 		s.formerGrants, s.successors = response.GetFormerGrants(), response.GetSuccessors()
 		s.revokedKey, s.inheritedCreator = response.GetRevokedKey(), response.GetInheritedCreator()
