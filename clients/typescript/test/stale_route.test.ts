@@ -12,7 +12,7 @@ import { Cluster, getReceipt, SHARD, TIMEOUT_MS } from "./cluster.js";
 const cluster = await Cluster.start();
 const restartedNodes: ChildProcess[] = [];
 after(async () => {
-  await Promise.all(restartedNodes.map((node) => node.kill("SIGKILL") && once(node, "exit")));
+  for (const node of restartedNodes) if (node.kill("SIGKILL")) await once(node, "exit");
   await cluster.stop();
 });
 await cluster.runCommand("shard", "create", "nl", "--grants-from", SHARD);
@@ -35,8 +35,10 @@ async function restoreCountry(): Promise<void> {
   }
   // A recovery refuses while a node does not answer yet.
   const recovery = ["recover", "nl/*", "--head", "backup/heads"];
-  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline; await sleep(100))
+  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline;) {
     if ((await cluster.tryCommand(...recovery)).exitCode === 0) return;
+    await sleep(100);
+  }
   await cluster.runCommand(...recovery);
 }
 
