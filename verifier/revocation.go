@@ -20,6 +20,7 @@ type Revocations interface {
 	WasBelowKey(grant *Grant, key entry.PublicKey) bool
 	HasFinalBackfill() bool
 	NeedsAccounts() bool
+	CountCharges(revocation *entry.RevokeKey, timestamp int64) int
 	ListRevocations() []*Revocation
 	ListRevocationsOf(key entry.PublicKey) []*Revocation
 	GetRevocation(digest entry.Hash) *Revocation

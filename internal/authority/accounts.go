@@ -46,6 +46,15 @@ func (s *State) selectAccount(revocation *entry.RevokeKey, timestamp int64) (sel
 	return selected, isFound || revocation.Signer == entry.PublicKey{}
 }
 
+// CountCharges returns an upper bound for the earlier charges of the account that revocation would use.
+func (s *State) CountCharges(revocation *entry.RevokeKey, timestamp int64) int {
+	account, _ := s.selectAccount(revocation, timestamp)
+	if account != (entry.Hash{}) && !s.HasFinalBackfill() {
+		return len(s.revocations)
+	}
+	return s.charges[account]
+}
+
 func (s *State) chargeAccount(account entry.Hash, count int) {
 	if !s.HasFinalBackfill() || account == (entry.Hash{}) {
 		return

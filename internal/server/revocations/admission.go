@@ -7,8 +7,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// CheckAdmission refuses an entry that passed state.CheckAuthority, and contradicts a revocation of the pool. The
-// shard may lack that revocation for good, because its signer has no grant there. This is no part of a verdict.
+// CheckAdmission refuses an entry that passed state.CheckAuthority, and contradicts a revocation of the pool or has no room in it.
+// The shard may lack that revocation for good, because its signer has no grant there. This is no part of a verdict.
 func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
 	switch e, recorded := &prepared.Entry, state.GetRevocations(); e.Kind {
 	case entry.KindGrant:
@@ -20,6 +20,9 @@ func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepa
 	case entry.KindRevokeKey:
 		if recorded.EndsOnlyReinstatedGrants(&verifier.Revocation{RevokeKey: *e.RevokeKey, Digest: prepared.Digest}, timestamp) {
 			return entry.Errorf(entry.CodeWrongKey, "key %s has been reinstated in shard %s since revocation %s; sign a new revocation", e.RevokeKey.PublicKey, state.GetShardName(), prepared.Digest)
+		}
+		if e.RevokeKey.Country != "" && p.needsReserve(prepared.Data) && recorded.CountCharges(e.RevokeKey, timestamp) >= reservedChargeCount {
+			return entry.Errorf(entry.CodeLimitExceeded, "the country's revocations exceed %d MiB, the limit for this signer: revoke in single shards, with --grant, or with the operator's key", sharedPoolBytes>>20)
 		}
 	case entry.KindConfigure:
 		for _, change := range e.Configure.Changes {

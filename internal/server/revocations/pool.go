@@ -19,6 +19,10 @@ import (
 const (
 	// maxPoolBytes bounds the entries of a Pool. It is twice what one shard admits.
 	maxPoolBytes = 128 << 20
+	// sharedPoolBytes is the size from which the rest is reserved for operators, and for the accounts that have
+	// fewer than reservedChargeCount charges in their shard.
+	sharedPoolBytes     = maxPoolBytes / 2
+	reservedChargeCount = 64
 	// maxBatchSize bounds the revocations of one response or submission.
 	maxBatchSize = 1024
 )
@@ -90,6 +94,10 @@ func (p *Pool) addEntry(data, encodedPaths []byte) {
 	if p.isKnown[hash] || len(encodedPaths)%len(entry.Hash{}) != 0 {
 		return
 	}
+	// A signer chooses how many distinct lists of paths it has, so further ones get none of the reserve.
+	if p.byteCount >= sharedPoolBytes && p.isKnown[sha256.Sum256(data)] {
+		return
+	}
 	if p.byteCount >= maxPoolBytes {
 		if !p.hasOverflowed.Swap(true) {
 			p.Growth.Fire()
@@ -109,6 +117,13 @@ func (p *Pool) addEntry(data, encodedPaths []byte) {
 	p.isKnown[hash], p.isKnown[sha256.Sum256(data)], p.byteCount = true, true, p.byteCount+len(data)+len(encodedPaths)
 	p.size.Add(1)
 	p.Growth.Fire()
+}
+
+// needsReserve reports whether the pool lacks the revocation data, and has used sharedPoolBytes.
+func (p *Pool) needsReserve(data []byte) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.byteCount >= sharedPoolBytes && !p.isKnown[sha256.Sum256(data)]
 }
 
 // ListRevocationsOf returns the revocations of key, oldest first. The result is read-only.

@@ -206,3 +206,27 @@ func TestSelfRevocationDoesNotHideAGrantThatItsKeyRotatedAway(t *testing.T) {
 		t.Fatalf("grant %d of the thief is live, and the tracker reports %v", stolen.Grant, tracker.CheckConvergence(0))
 	}
 }
+
+func TestBrokerCannotFillThePool(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	log.AppendData(keyhistory.EncodeBackfill())
+	pool, key := NewPool(log.Country.Registry.ID), logtest.NewSigner("stolen").GetPublicKey()
+	flooding := log.Admin.Delegate(entry.Grant{Subject: "flooding", Permissions: entry.PermissionGrant, Depth: 1})
+	other := log.Admin.Delegate(entry.Grant{Subject: "other", Permissions: entry.PermissionGrant, Depth: 1})
+	for range reservedChargeCount {
+		log.AppendData(flooding.SignRevocation(key).Encode())
+	}
+	checkAdmission := func(signer *logtest.Writer) *entry.Error {
+		return pool.CheckAdmission(log.CopyVerifier(), &verifier.Prepare(log.ID, [][]byte{signer.SignRevocation(key).Encode()})[0], 0)
+	}
+	if err := checkAdmission(flooding); err != nil {
+		t.Fatalf("the empty pool refuses the broker: %v", err)
+	}
+	pool.byteCount = sharedPoolBytes
+	testutil.RequireCode(t, checkAdmission(flooding), entry.CodeLimitExceeded)
+	for _, signer := range []*logtest.Writer{other, log.Admin, log.Root} {
+		if err := checkAdmission(signer); err != nil {
+			t.Errorf("the reserve refuses grant %d: %v", signer.Grant, err)
+		}
+	}
+}

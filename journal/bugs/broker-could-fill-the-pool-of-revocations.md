@@ -1,0 +1,14 @@
+# One broker could fill the pool of revocations
+
+**Found by** a model-run review of [converging revocations](../decisions/converging-revocations.md). No test on real processes reached the 128 MiB.
+
+**Symptom.** With the pool full, nodes passed on no further revocation, not even the operator's.
+
+**Cause.** Each shard limited a broker's account, but the pool holds the union of all shards, and had no limit for a signer.
+
+**Fix.** Once the pool is half full, a shard admits a new country-wide revocation only from the root keys, an operator, or an account with fewer than 64 charges there.
+Before a shard has accounts, all its revocations count as charges. The pool also takes no second list of subject paths for an entry then.
+
+**Test.** `TestBrokerCannotFillThePool`.
+
+**Cost.** Beyond 64 MiB, a busy broker must revoke in single shards or by position. A broker still gets 64 entries in each shard, so many brokers together, or one with grants in over a thousand shards, can fill the rest. `status` reports that.
