@@ -75,9 +75,7 @@ func (c *Client) listAgreedStates(ctx context.Context, shard entry.ShardName, qu
 // isSameRevokedKey ignores the fields that describeRevokedKey merges, and HasNeverDelegated, which needs history.
 func isSameRevokedKey(a, b *api.RevokedKey) bool {
 	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() && slices.EqualFunc(a.GetFormerKeys(), b.GetFormerKeys(), slices.Equal) &&
-		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool {
-			return slices.Equal(a.GetEntry(), b.GetEntry()) && a.GetIsReinstated() == b.GetIsReinstated()
-		})
+		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool { return proto.Equal(a, b) })
 }
 
 // ListGrants returns the live grants that key holds in shard, in the order in which it received them, as a

@@ -161,19 +161,18 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 	for _, state := range states[1:] {
 		merged.HasHeldGrant = merged.HasHeldGrant || state.revokedKey.GetHasHeldGrant()
 		merged.PooledRevocations = append(merged.PooledRevocations, state.revokedKey.GetPooledRevocations()...)
-		for index, revocation := range state.revokedKey.GetRevocations() {
-			merged.Revocations[index].IsPartial = merged.Revocations[index].IsPartial || revocation.GetIsPartial()
-		}
+		merged.PartialIndexes = append(merged.PartialIndexes, state.revokedKey.GetPartialIndexes()...)
 	}
 	return merged, nil
 }
 
 // findEarlier returns a saved revocation that makes r redundant in a shard where it would end no grant, or nil.
 func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.RevokedKey) []byte {
-	for _, earlier := range slices.Backward(described.GetRevocations()) {
+	for index, earlier := range slices.Backward(described.GetRevocations()) {
 		decoded, err := entry.Decode(earlier.GetEntry())
 		isUnlisted := func(key entry.PublicKey) bool { return !slices.Contains(decoded.RevokeKey.FormerKeys, key) }
-		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && !earlier.GetIsPartial() && (decoded.RevokeKey.Country != "" || r.fields.Country == "") &&
+		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && !slices.Contains(described.GetPartialIndexes(), uint32(index)) &&
+			(decoded.RevokeKey.Country != "" || r.fields.Country == "") &&
 			!slices.ContainsFunc(r.listFormerKeys(shard, described), isUnlisted) {
 			return earlier.GetEntry()
 		}
@@ -183,7 +182,7 @@ func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.Revoke
 
 // isNeededIn reports whether r would end a grant of shard, or bar a key that it has known and that holds no live grant there.
 func (r *keyRevocation) isNeededIn(shard entry.ShardName, described *api.RevokedKey, liveGrantCount int) bool {
-	isKnown := described.GetHasHeldGrant() || slices.ContainsFunc(described.GetRevocations(), (*api.KeyRevocation).GetIsPartial)
+	isKnown := described.GetHasHeldGrant() || len(described.GetPartialIndexes()) > 0
 	return described.GetTargetCount() > 0 || described.GetCanSign() && isKnown && liveGrantCount == 0 && r.findEarlier(shard, described) == nil
 }
 

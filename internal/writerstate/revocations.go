@@ -21,7 +21,7 @@ func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.
 	for _, formerKey := range state.ListRevocationFormerKeys(revokedKey, q.key, q.timestamp) {
 		described.FormerKeys = append(described.FormerKeys, formerKey[:])
 	}
-	described.Revocations = listCoveringRevocations(state, state.ListRevocationsOf(revokedKey), q.listIssuers(), false)
+	described.Revocations, described.PartialIndexes = listCoveringRevocations(state, state.ListRevocationsOf(revokedKey), q.listIssuers(), false)
 	return described
 }
 
@@ -29,7 +29,7 @@ func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.
 // of a key in all shards. state is that of NewQuery, unchanged.
 func (q *Query) AddPooledRevocations(state *verifier.Verifier, listPooled func(entry.PublicKey) []*verifier.Revocation) {
 	if q.revokedKey != nil {
-		q.revokedKey.PooledRevocations = listCoveringRevocations(state.GetRevocations(), listPooled(entry.PublicKey(q.request.RevokedKey)), q.listIssuers(), true)
+		q.revokedKey.PooledRevocations, _ = listCoveringRevocations(state.GetRevocations(), listPooled(entry.PublicKey(q.request.RevokedKey)), q.listIssuers(), true)
 	}
 }
 
@@ -48,7 +48,8 @@ func (q *Query) listIssuers() (issuers []uint64) {
 
 // listCoveringRevocations describes the last of revocations that bar their key under one of issuers, or have been lifted for it.
 // With isPooled it includes those that only make status report a grant, which a reinstatement must lift too.
-func listCoveringRevocations(state verifier.Revocations, revocations []*verifier.Revocation, issuers []uint64, isPooled bool) (listed []*api.KeyRevocation) {
+func listCoveringRevocations(state verifier.Revocations, revocations []*verifier.Revocation, issuers []uint64, isPooled bool) (listed []*api.KeyRevocation, partialIndexes []uint32) {
+	var isPartialByIndex []bool
 	for _, revocation := range revocations {
 		var described *api.KeyRevocation
 		isPartial := revocation.HasReinstaters()
@@ -60,10 +61,16 @@ func listCoveringRevocations(state verifier.Revocations, revocations []*verifier
 			}
 		}
 		if described != nil {
-			described.IsPartial, listed = isPartial, append(listed, described)
+			listed, isPartialByIndex = append(listed, described), append(isPartialByIndex, isPartial)
 		}
 	}
-	return listed[max(len(listed)-maxListedRevocations, 0):]
+	start := max(len(listed)-maxListedRevocations, 0)
+	for index, isPartial := range isPartialByIndex[start:] {
+		if isPartial {
+			partialIndexes = append(partialIndexes, uint32(index))
+		}
+	}
+	return listed[start:], partialIndexes
 }
 
 // completeRevokedKey adds the part of the description that needs history, if the replica has it.

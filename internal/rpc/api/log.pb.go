@@ -1178,8 +1178,11 @@ type RevokedKey struct {
 	FormerKeys [][]byte `protobuf:"bytes,120,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// The last 1,000 revocations that apply to those grants only by what this node knows of other shards. Replicas may differ.
 	PooledRevocations []*KeyRevocation `protobuf:"bytes,121,rep,name=pooled_revocations,json=pooledRevocations,proto3" json:"pooled_revocations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The indexes of those of revocations that leave some issuer at or below public_key free to grant the key.
+	// Clients compare KeyRevocation messages whole, so a field there would split a majority of two releases.
+	PartialIndexes []uint32 `protobuf:"varint,122,rep,packed,name=partial_indexes,json=partialIndexes,proto3" json:"partial_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevokedKey) Reset() {
@@ -1261,14 +1264,19 @@ func (x *RevokedKey) GetPooledRevocations() []*KeyRevocation {
 	return nil
 }
 
+func (x *RevokedKey) GetPartialIndexes() []uint32 {
+	if x != nil {
+		return x.PartialIndexes
+	}
+	return nil
+}
+
 type KeyRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed revoke_key entry.
 	Entry []byte `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Whether public_key or one of its issuers has lifted it.
-	IsReinstated bool `protobuf:"varint,2,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
-	// Whether it leaves some issuer at or below public_key free to grant the key.
-	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsReinstated  bool `protobuf:"varint,2,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,13 +1321,6 @@ func (x *KeyRevocation) GetEntry() []byte {
 func (x *KeyRevocation) GetIsReinstated() bool {
 	if x != nil {
 		return x.IsReinstated
-	}
-	return false
-}
-
-func (x *KeyRevocation) GetIsPartial() bool {
-	if x != nil {
-		return x.IsPartial
 	}
 	return false
 }
@@ -3523,7 +3524,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
 	"revokedKey\x12+\n" +
 	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
-	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xca\x02\n" +
+	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xf3\x02\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
@@ -3533,12 +3534,11 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\x12\x1f\n" +
 	"\vformer_keys\x18x \x03(\fR\n" +
 	"formerKeys\x12I\n" +
-	"\x12pooled_revocations\x18y \x03(\v2\x1a.chainlog.v1.KeyRevocationR\x11pooledRevocations\"i\n" +
+	"\x12pooled_revocations\x18y \x03(\v2\x1a.chainlog.v1.KeyRevocationR\x11pooledRevocations\x12'\n" +
+	"\x0fpartial_indexes\x18z \x03(\rR\x0epartialIndexes\"J\n" +
 	"\rKeyRevocation\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
-	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\x12\x1d\n" +
-	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"_\n" +
+	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +
 	"\x0fUnacceptedGrant\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
