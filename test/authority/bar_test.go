@@ -1,11 +1,13 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -102,6 +104,19 @@ func TestBarredPendingCopyDoesNotFailARevocation(t *testing.T) {
 	f.issueGrant("admin", "nl/*", "scanner", "append")
 	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("scanner").GetPublicKey().DerivePendingKey().String(), "--subject", "other", "--allow", "append").RequireExitCode(t, 0)
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("scanner"))
+}
+
+func TestStrangersPendingCopyDoesNotFailARotation(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.issueGrant("admin", "nl/*", "stranger", "append,read,grant")
+	f.issueGrant("admin", "nl/*", "scanner", "append")
+	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("scanner").GetPublicKey().DerivePendingKey().String(), "--subject", "other", "--allow", "append").RequireExitCode(t, 0)
+	var err error
+	if result := f.Run("", "rotate", "nl/*", "--public-key", f.getKey("scanner"), "--new-public-key", f.getKey("successor")); result.ExitCode != 0 {
+		err = errors.New(result.String())
+	}
+	f.appendEvent("successor", "nl/rtm")
+	testutil.ExpectFailure(t, "a pending copy", err)
 }
 
 func TestStatusNamesAGrantWhoseShardLacksTheSignersRotation(t *testing.T) {
