@@ -1,14 +1,15 @@
-# A lost segment stops erasure after a restore (open)
+# A lost segment stopped erasure after a restore (partly open)
 
 **Found by** an independent model-run test of the object store.
 
-**Symptom.** After a restore from a store that lacks one segment, no earlier segment is read or erased, and no problem named the erasure.
+**Symptom.** After a restore from a store that lacks one segment, no sealed segment was read or erased, and no problem named the erasure.
 
-**Cause.** The archiver handles only segments that the replica has indexed, and the backfill cannot pass the gap.
+**Cause.** The archiver handles only the segments that the replica has indexed, and the backfill ended at the first missing object.
 
-**Fix.** Only the report: `object_erasure_overdue` names the shard's objects once a tombstone is due while the backfill lasts. Two fixes were considered, and neither was built.
-An index with a gap would answer that keys and sequence numbers are absent, and the Merkle nodes of the lost segment cannot be derived from the log's start. A separate eraser would delete only copies without the archiver's verification and majority. A node that is restored from a backup with that segment ends the state.
+**Fix.** The backfill starts its prefix after the lost segment. It takes the Merkle frontier there from the inclusion path of that segment's stored head, and checks it against the root at the log's start. The later segments are then read and erased as usual, and the backfill keeps trying the earlier ones.
 
-**Test.** `TestErasureReachesTheIntactObjectsOfARestoredShardThatLacksOne`, which is expected to fail.
+**Still open.** The segments before the lost one are not erased. `object_erasure_overdue` names them once a tombstone is due. A log has one base, and an index with a gap would answer that keys and sequence numbers are absent. A separate eraser would delete only copies without the archiver's verification and majority. Restoring one node from a backup with that segment ends the state.
 
-**Cost.** None.
+**Tests.** `TestRestoredReplicaReadsAndErasesTheSegmentsAfterALostOne`, `TestAdoptionAfterALostSegmentResumesAfterEachFailedRequest`, `TestWrongFrontierOfALostSegmentIsDiscarded`, `TestStoredHeadGivesTheFrontierAtTheEndOfItsSegment`. `TestRestoredReplicaErasesTheSegmentsBeforeALostOne` is expected to fail.
+
+**Cost.** None without a lost object.

@@ -47,6 +47,8 @@ type ArchiveConfig struct {
 	SyncTombstones func() error
 	// PrepareObject is that of storage.ArchiveConfig.
 	PrepareObject func(ctx context.Context, lastPosition uint64, isRewrite bool) error
+	// ReadSegmentEnd is that of storage.ArchiveConfig.
+	ReadSegmentEnd func(ctx context.Context, lastPosition uint64, chainHash entry.Hash) (storage.Start, error)
 	// EraseTail is WaitUntilErased for the records after the sealed segments.
 	EraseTail func(ctx context.Context, position uint64) error
 	// ReportError receives each failure, which may be local damage.
@@ -79,6 +81,7 @@ func NewArchive(config ArchiveConfig) *Archive {
 	a.archiver = config.Store.NewArchiver(storage.ArchiveConfig{
 		IsUploader: a.isUploader, HasCaughtUp: a.hasCaughtUp, IsConfirmed: a.isConfirmed, ReportLoss: a.reportLoss, ListingInterval: config.ListingInterval,
 		Concurrency: archiveConcurrency, IsLeader: config.IsLeader, SyncTombstones: config.SyncTombstones, ListCopies: a.listCopies, PrepareObject: config.PrepareObject,
+		ReadSegmentEnd: config.ReadSegmentEnd,
 		GetMajority: func() int {
 			_, memberCount, _ := config.ListMembers()
 			return memberCount/2 + 1

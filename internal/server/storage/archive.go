@@ -36,6 +36,8 @@ type ArchiveConfig struct {
 	// PrepareObject, unless nil, stores what a recovery needs to use the object of the segment that ends at lastPosition.
 	// That object appears only after it has succeeded. isRewrite means that the segment has had an object before.
 	PrepareObject func(ctx context.Context, lastPosition uint64, isRewrite bool) error
+	// ReadSegmentEnd, unless nil, returns the unauthenticated Start at the end of a segment, without its object.
+	ReadSegmentEnd func(ctx context.Context, lastPosition uint64, chainHash entry.Hash) (Start, error)
 	// ListCopies returns the reachable peers, which may still have the records of a lost object.
 	ListCopies func() []ArchivedCopy
 	// IsConfirmed reports whether a majority of the shard's replicas, this one included, confirms an object.

@@ -83,6 +83,9 @@ func (b *backfill) listArchivedCopies() (peers []ArchivedCopy) {
 // evicted, or of all segments before an archivable log.
 func (b *backfill) adoptObjects(ctx context.Context) error {
 	archiver := b.shard.archiver.Load()
+	if archiver != nil && b.prefix.base > 0 && b.prefix.base < b.log.base && b.log.isArchivable() {
+		return b.adoptAfterLostObject(ctx)
+	}
 	if archiver == nil || b.prefix.base > 0 {
 		return nil
 	}
@@ -92,6 +95,12 @@ func (b *backfill) adoptObjects(ctx context.Context) error {
 	}
 	if b.log.isArchivable() && !slices.ContainsFunc(archives, hasAllObjects) {
 		archives, err = nil, b.adoptFromStore(ctx)
+		if lost, isLost := errors.AsType[lostObjectError](err); isLost {
+			if err := b.restartAfterLostObject(ctx, lost); err != nil {
+				return err
+			}
+			return b.adoptAfterLostObject(ctx)
+		}
 	}
 	for _, archive := range archives {
 		peerErr := b.adoptFromPeer(ctx, archive)

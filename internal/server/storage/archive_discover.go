@@ -14,25 +14,37 @@ import (
 // adoptFromStore is adoptFromPeer for all segments before the log, when no peer knows their objects.
 // It follows the chain hashes backwards from the start of the log. Indexing then verifies each object.
 func (b *backfill) adoptFromStore(ctx context.Context) error {
+	references, err := b.findStoredObjects(ctx)
+	if len(references) == 0 {
+		return err
+	}
+	return b.adoptFromPeer(ctx, peerArchive{references: references, evictedPosition: b.log.base})
+}
+
+// findStoredObjects returns the objects from the start of the prefix to that of the log, or none if the prefix has them.
+func (b *backfill) findStoredObjects(ctx context.Context) ([]Reference, error) {
 	l, end := b.prefix, b.log.base
 	if l.evictedPosition.Load() >= end {
-		return nil
+		return nil, nil
 	}
-	archive, chainHash := peerArchive{references: make([]Reference, end>>l.segmentHeight), evictedPosition: end}, b.log.baseChainHash
-	for i := len(archive.references) - 1; i >= 0; i-- {
-		object, err := l.findObject(ctx, uint64(i)<<l.segmentHeight+1, chainHash, func(object *Object) error {
+	references, chainHash := make([]Reference, (end-l.base)>>l.segmentHeight), b.log.baseChainHash
+	for i := len(references) - 1; i >= 0; i-- {
+		source := l.getSegment(l.base + uint64(i)<<l.segmentHeight + 1)
+		object, err := l.findObject(ctx, source.first, chainHash, func(object *Object) error {
 			directory, err := l.fetchDirectory(ctx, object)
 			if err == nil {
 				chainHash = directory.Blocks[0].PreviousChainHash
 			}
 			return err
 		})
-		if err != nil {
-			return err
+		if isObjectDamage(err) {
+			return nil, lostObjectError{err, source.last, chainHash}
+		} else if err != nil {
+			return nil, err
 		}
-		archive.references[i].Object = object
+		references[i].Object = object
 	}
-	return b.adoptFromPeer(ctx, archive)
+	return references, nil
 }
 
 // findObject returns the latest object of the segment from position first that ends with lastChainHash and

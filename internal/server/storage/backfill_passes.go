@@ -68,9 +68,14 @@ func (b *backfill) openPrefix(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	empty := newLogState(b.log.segmentHeight, start)
+	return b.createPrefix(start)
+}
+
+// createPrefix replaces the prefix by an empty one after start.
+func (b *backfill) createPrefix(start Start) error {
+	s, empty := b.shard, newLogState(b.log.segmentHeight, start)
 	empty.EvictedPosition = empty.Base
-	return b.updateState(func(state shardState) error {
+	return b.updateState(func(state shardState) (err error) {
 		if b.prefix, err = openLog(s.store, s.directory, s.id, empty); err != nil {
 			return err
 		}

@@ -56,32 +56,54 @@ func (l Location) StoreSegmentHead(ctx context.Context, store *storage.ShardStor
 
 // CheckSegmentHead fails unless a stored head includes chainHash at lastPosition, and passes verifyHead.
 func (l Location) CheckSegmentHead(ctx context.Context, lastPosition uint64, chainHash entry.Hash, verifyHead func(proof.Head) error) error {
+	_, err := l.readSegmentHead(ctx, lastPosition, chainHash, verifyHead)
+	return err
+}
+
+// ReadSegmentEnd implements storage.ArchiveConfig.ReadSegmentEnd. The left siblings in the inclusion path of a record are the frontier before it.
+func (l Location) ReadSegmentEnd(ctx context.Context, lastPosition uint64, chainHash entry.Hash) (storage.Start, error) {
+	proved, err := l.readSegmentHead(ctx, lastPosition, chainHash, func(proof.Head) error { return nil })
+	if err != nil {
+		return storage.Start{}, err
+	}
+	siblings, path := map[int]entry.Hash{}, proved.InclusionPath
+	for level := 0; len(path) > 0; level++ {
+		// The last node of a level has no right sibling. checkInclusion has checked the length of the path.
+		if offset := (lastPosition - 1) >> level; offset&1 == 1 || offset < (proved.Head.Size-1)>>level {
+			siblings[level], path = path[0], path[1:]
+		}
+	}
+	frontier, err := proof.ReadFrontier(lastPosition-1, func(level int, _ uint64) (entry.Hash, error) { return siblings[level], nil })
+	frontier.Append(chainHash)
+	return storage.Start{Position: lastPosition, ChainHash: chainHash, Frontier: frontier}, err
+}
+
+func (l Location) readSegmentHead(ctx context.Context, lastPosition uint64, chainHash entry.Hash, verifyHead func(proof.Head) error) (proved headProof, _ error) {
 	name := l.getHeadName(lastPosition, chainHash)
 	listed, err := l.Bucket.List(ctx, name)
 	if err == nil && len(listed) == 0 {
 		err = fs.ErrNotExist
 	}
 	if err != nil {
-		return fmt.Errorf("read object %s: %w", name, err)
+		return proved, fmt.Errorf("read object %s: %w", name, err)
 	}
 	// Two stores may have different sizes.
 	for _, object := range listed {
-		_, err = objectstore.ReadAnyCopy(ctx, l.Bucket, isDamage, func(ctx context.Context) (any, error) {
-			return nil, l.checkHeadObject(ctx, object, lastPosition, chainHash, verifyHead)
+		proved, err = objectstore.ReadAnyCopy(ctx, l.Bucket, isDamage, func(ctx context.Context) (headProof, error) {
+			return l.readHeadObject(ctx, object, lastPosition, chainHash, verifyHead)
 		})
 		if !isDamage(err) {
 			break
 		}
 	}
-	return err
+	return proved, err
 }
 
-func (l Location) checkHeadObject(ctx context.Context, object objectstore.Object, lastPosition uint64, chainHash entry.Hash, verifyHead func(proof.Head) error) error {
+func (l Location) readHeadObject(ctx context.Context, object objectstore.Object, lastPosition uint64, chainHash entry.Hash, verifyHead func(proof.Head) error) (proved headProof, _ error) {
 	content, err := l.readObject(ctx, object, maxHeadProofBytes)
 	if err != nil {
-		return err
+		return proved, err
 	}
-	var proved headProof
 	if err = json.Unmarshal(content, &proved); err == nil {
 		err = proved.checkInclusion(lastPosition, chainHash)
 	}
@@ -89,7 +111,7 @@ func (l Location) checkHeadObject(ctx context.Context, object objectstore.Object
 		err = verifyHead(proved.Head)
 	}
 	if err != nil {
-		return newInvalidError(object.Name, err)
+		return proved, newInvalidError(object.Name, err)
 	}
-	return nil
+	return proved, nil
 }

@@ -191,3 +191,17 @@ func TestRecoveryOfARunningReplicaVoidsItsStoredPosition(t *testing.T) {
 		t.Fatalf("the status is %+v, expected position %d and one unknown chunk", r.GetStatus(), position)
 	}
 }
+
+func TestStoredHeadGivesTheFrontierAtTheEndOfItsSegment(t *testing.T) {
+	r := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t))
+	end := r.appendEvents(400)
+	for position := uint64(64); position <= end; position += 64 {
+		for _, size := range []uint64{position, position + 1, end} {
+			testutil.RequireNoError(t, r.config.StoreSegmentHead(t.Context(), r.config.Store, r.history.SignHead(size), position))
+			start := testutil.Must(r.config.ReadSegmentEnd(t.Context(), position, r.history.GetChainHash(position)))
+			if actual, expected := start.Frontier.ComputeRoot(), r.history.SignHead(position).Root; actual != expected {
+				t.Fatalf("a head of size %d gives the root %s at position %d, expected %s", size, actual, position, expected)
+			}
+		}
+	}
+}
