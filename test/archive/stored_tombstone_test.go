@@ -21,12 +21,13 @@ func TestErasureWaitsUntilItsTombstoneIsStoredOrReportsThatItIsNot(t *testing.T)
 	store := filepath.Join(parent, "nl")
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + parent})
 	cluster.MustRun(oldEvents, "append", shard)
+	shardID := testutil.Must(cluster.Client.GetShardID(t.Context(), shard))
 	const warning = "the object store may lack it"
 
 	result := cluster.MustRun("", "erase", shard, "--key", "erased")
 	cluster.Nodes[0].Kill()
 	position := harness.DecodeLines[harness.ResultLine](t, result)[0].Position
-	location := archive.Location{Bucket: testutil.Must(objectstore.Open("file://" + store)), Shard: shard, ShardID: testutil.Must(cluster.Client.GetShardID(t.Context(), shard))}
+	location := archive.Location{Bucket: testutil.Must(objectstore.Open("file://" + store)), Shard: shard, ShardID: shardID}
 	tails, _, err := location.FindTails(t.Context(), position-1, nil)
 	// A saturated machine may need more than the 10 s that a node takes for it.
 	if testutil.RequireNoError(t, err); len(tails) == 0 && !strings.Contains(result.Stderr, warning) {
