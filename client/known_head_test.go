@@ -56,7 +56,12 @@ func TestConsumerStartsBeforeTheFirstCheckpointBesideABackfillingAndAStoppedRepl
 		appendEvents(f.scanner, 5)
 		f.Nodes[0].SetBehavior(fakecluster.Behavior{LacksCheckpoints: true})
 		f.Nodes[1].SetBehavior(fakecluster.Behavior{IsDown: true})
+		startTime := time.Now()
 		consumer, _ := f.newConsumer(client.ConsumerOptions{From: 4})
+		// At the timeout, the result would depend on which replica's error is reported.
+		if elapsed := time.Since(startTime); elapsed >= client.DefaultTimeout {
+			t.Fatalf("NewConsumer waited %s of virtual time for the stopped replica", elapsed)
+		}
 		requireRecords(t, consumer, f.Log, 4)
 	})
 }

@@ -15,7 +15,8 @@ At feature level 1, a lost node that resumed also used its abandoned allowlist f
 If its shard's messages overtake its first poll of the registry, only `max_staleness` bounds it.
 
 **Tests.** `TestAllowlistAndRemovalFailUntilTheShardsReplicasApplyThem`, and the cases with other restrictions in `TestOnlyAFreshMajorityAtAReachedPositionConfirms`.
-The refusal during the examination has no test of its own, since it depends on that race.
+`TestAllowlistIsUnknownUntilAnotherHistoryOfTheRegistryIsExamined` shows the refusal.
+`TestRecoverDoesNotWaitForARemovedNode` removes its node beside a stopped one, so it now calls the command's steps without the wait.
 
 **Cost.** One field in `GetPositions`; servers of 9733fbdfae7e neither send nor check it. The removal of one of two dead nodes exits with 1 until the other is replaced too.
 A node that meets an unordered history of the registry refuses readers for about a second.

@@ -15,6 +15,5 @@ reported conditions that the country's shard had refused as `unavailable`.
 
 **Still open**, each with an expected failure:
 
-- `TestConditionAtFeatureLevel1CoversAConcurrentUnlistedSpelling`. Replicas of earlier releases would judge the entry otherwise, and a refusal would stop every condition on a GS1 identifier until `upgrade finalize`.
 - `TestPortsConditionCoversAConcurrentEventOfTheCountryShard`. The shards have no common order, so each append to the country's shard would have to wait for every port.
 - `TestCopyOfAProposalFileIsNotRefusedWhileItsOriginalCanBeSaved`. It needs attempts that lapse, which is a new format.

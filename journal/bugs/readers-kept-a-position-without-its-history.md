@@ -10,7 +10,7 @@
 | `get` missed a hold, because a view of the abandoned history had a higher position. | Each answer carries the view's cursor, and a command checks it once for each view and shard. | `TestAnswerFromAnAbandonedHistoryIsRejected` |
 | By reading, `GetVerifier` could return the grants of an abandoned history. | It checks its state against its head. | `TestGetVerifierReturnsNoCheckpointOfAnAbandonedHistory` |
 | A view whose grant was lost and repeated went on with the other history. | Its source passes the last head of a stream to the next one. | `TestLaterStreamDoesNotContinueOnAnotherHistory` |
-| A starting view waited for a lost head for ever. | A confirmed head below an earlier one stops it with `truncated`. Lowering the head would have kept caches that are indexed by position. | `TestConfirmedHeadBelowAnEarlierOneIsATruncation` |
+| A starting view waited for a lost head for ever. | A confirmed head below an earlier one stops it with `truncated`. Lowering the head would have kept caches that are indexed by position. | `TestConfirmedHeadBelowAnEarlierOneIsATruncation`, `TestStartingViewStopsAtATruncation` |
 | A subscriber that started at a final checkpoint got neither an entry nor an error. | Until its first page, it checks its start as a cursor. | `TestConsumerAtACheckpointWithoutLaterRecordsNoticesARestore` |
 | After a power failure, the proxy's `from` continued a lost history. | The cursor is synced before the delivery. | `TestDeliveryIsRecordedBeforeAPowerFailure` |
 

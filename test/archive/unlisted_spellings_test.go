@@ -82,7 +82,8 @@ func TestUnscannedReplicaDelaysFinalizeAndThenReportsNoAbsence(t *testing.T) {
 	}
 
 	stallNewScan()
-	appendFirstEvent("https://id.gs1.org/01/09521234000013/21/A").RequireExitCode(t, 0)
+	appendFirstEvent("before-finalize").RequireExitCode(t, 0)
+	appendFirstEvent(link).RequireExitCode(t, 3)
 	ctx, cancel := context.WithCancel(harness.NewContext(t))
 	defer cancel()
 	_, err := (&operator.Operator{Client: cluster.Client, Country: "nl", OnWait: func(string) { cancel() }}).FinalizeUpgrade(ctx)

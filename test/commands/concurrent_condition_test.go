@@ -2,6 +2,8 @@ package commands
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -46,7 +48,34 @@ func TestConditionAtFeatureLevel1CoversAConcurrentUnlistedSpelling(t *testing.T)
 	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
 	cluster.MustRun(`{"key":"other","type":"gate_in","if_last_position":0}`, "append", "nl/rtm")
 	hold := entry.NewEvent("customs_hold", []byte("HTTPS://ID.GS1.ORG/401/06141410"), nil)
-	testutil.ExpectFailure(t, "the release is saved", submitConditionalRelease(t, cluster, "nl/rtm", "https://id.gs1.org/401/06141410", 0, hold))
+	testutil.RequireNoError(t, submitConditionalRelease(t, cluster, "nl/rtm", "https://id.gs1.org/401/06141410", 0, hold))
+
+	const line = `{"key":"https://id.gs1.org/401/06141411","type":"customs_release","if_last_position":0}`
+	refusal := harness.DecodeLine[struct{ Code entry.Code }](t, cluster.Run(line, "append", "nl/rtm").RequireExitCode(t, 3))
+	if refusal.Code != entry.CodeUnsupportedVersion {
+		t.Errorf("the code is %q, expected %q", refusal.Code, entry.CodeUnsupportedVersion)
+	}
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun(line, "append", "nl/rtm")
+}
+
+func TestConditionCountsAnUnlistedSpellingThatWasErasedBeforeItsIndex(t *testing.T) {
+	t.Parallel()
+	const link, storedKey = "https://id.gs1.org/401/06141410", "HTTPS://ID.GS1.ORG/401/06141410"
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("gate_in", []byte(storedKey), nil))
+	cluster.MustRun("", "erase", "nl/rtm", "--key", storedKey)
+	cluster.MustRun("", "compact", "nl/rtm")
+	replica := cluster.Nodes[0]
+	replica.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "storage", "index")))
+	cluster.MustStart(replica)
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	var err error
+	if result := cluster.Run(`{"key":"`+link+`","type":"gate_in","if_last_position":0}`, "append", "nl/rtm"); result.ExitCode != 3 {
+		err = fmt.Errorf("the append has exit code %d", result.ExitCode)
+	}
+	testutil.ExpectFailure(t, "exit code 0", err)
 }
 
 func TestPortsConditionCoversAConcurrentEventOfTheCountryShard(t *testing.T) {

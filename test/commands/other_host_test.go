@@ -121,9 +121,19 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 		}
 		countryHold := appendHold("nl")
 		cluster.CreatePortWithoutSplit(cluster.Client, "nl/ams")
-		appendRelease(0).RequireExitCode(t, 3)
-		appendRelease(countryHold).RequireExitCode(t, 0)
-		appendRelease(countryHold+appendHold("nl/ams")).RequireExitCode(t, 0)
+		requireActualPosition := func(lastPosition, expected uint64) {
+			result := appendRelease(lastPosition).RequireExitCode(t, 3)
+			if actual := harness.DecodeLine[struct {
+				LastPosition uint64 `json:"last_position"`
+			}](t, result).LastPosition; actual != expected {
+				t.Errorf("expected last_position %d: %s", expected, result)
+			}
+		}
+		requireActualPosition(0, countryHold)
+		sum := countryHold + appendHold("nl/ams")
+		requireActualPosition(countryHold, sum)
+		cluster.MustRun("", "upgrade", "finalize", "nl")
+		appendRelease(sum).RequireExitCode(t, 0)
 	}
 }
 

@@ -13,13 +13,25 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
+// listContainerSpellings returns the URN and the canonical key of the container with serialNumber.
+func listContainerSpellings(t *testing.T, serialNumber int) []string {
+	t.Helper()
+	for checkDigit := range 10 {
+		if urn := fmt.Sprintf("urn:epc:id:bic:CSQU%06d%d", serialNumber, checkDigit); epcis.NormalizeIdentifier(urn) != urn {
+			return []string{urn, epcis.NormalizeIdentifier(urn)}
+		}
+	}
+	t.Fatalf("serial number %d has no valid check digit", serialNumber)
+	return nil
+}
+
 func TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.Context()
 	broker := newWriter(t, cluster)
 	for race := range 100 {
-		urn := fmt.Sprint("urn:epc:id:sgtin:9521234.000001.", race)
-		spellings := []string{urn, epcis.NormalizeIdentifier(urn)}
+		// At this level, a true condition on a GS1 identifier is refused.
+		spellings := listContainerSpellings(t, race)
 		holdKey, releaseKey := spellings[race%2], spellings[1-race%2]
 		checked := testutil.Must(broker.Append(ctx, newEvent("received", releaseKey)))
 		var hold client.Receipt

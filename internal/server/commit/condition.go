@@ -149,14 +149,25 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	for i, pending := range conditional {
 		pending.condition.ObservedPosition, pending.condition.ObservedSize = slices.Max(positions[offsets[i]:offsets[i+1]]), size
 	}
-	if spellingErr = cmp.Or(spellingErr, q.shard.CheckSpellings(entry.GenesisPosition)); spellingErr == nil {
+	spellingErr = cmp.Or(spellingErr, q.shard.CheckSpellings(entry.GenesisPosition))
+	admitsAnySpelling := q.shard.GetFeatureLevel() < entry.FeatureLevelRecordedFacts
+	if spellingErr == nil && !admitsAnySpelling {
 		return attempts
 	}
 	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
-		isRefused := pending.hasAppendCondition() && epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(string(pending.result.Prepared.Entry.Events[0].Key)))
-		if isRefused {
+		switch {
+		case !pending.hasAppendCondition() || !epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(string(pending.result.Prepared.Entry.Events[0].Key))):
+			return false
+		case spellingErr != nil:
 			refuseAll([]*attempt{pending}, entry.AsError(spellingErr))
+		case pending.condition.ObservedPosition > pending.condition.LastPosition:
+			// No concurrent event makes the condition true, and a resend of a saved entry needs its receipt.
+			return false
+		default:
+			refuseAll([]*attempt{pending}, entry.Errorf(entry.CodeUnsupportedVersion,
+				"a condition on a GS1 identifier needs feature level %d, because shard %s admits spellings of it that the condition would miss; run 'chainlog upgrade finalize'",
+				entry.FeatureLevelRecordedFacts, q.name))
 		}
-		return isRefused
+		return true
 	})
 }

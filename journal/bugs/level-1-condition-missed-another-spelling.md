@@ -1,0 +1,16 @@
+# At feature level 1, a condition missed an event under another spelling
+
+**Found by** an independent model-run test of upgrades, on 9733fbdfae7e.
+
+**Symptom.** 13 of 50 conditional releases were saved after a hold whose Digital Link was in capitals.
+
+**Cause.** When it applies an entry, a replica searches only the spellings that it can derive, and level 1 admits any. A replica that had not scanned its history missed older events too.
+
+**Fix.** Another rule for applying would let replicas of two releases diverge. So admission refuses a condition on a GS1 identifier below level 2, unless it has already failed.
+
+**Test.** `TestConditionAtFeatureLevel1CoversAConcurrentUnlistedSpelling`. Three tests relied on such a condition being saved at level 1.
+The race in `TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling` now uses the two spellings of a container number,
+`TestConditionOfPortCoversOtherSpellingsInBothShards` checks the actual positions and then finalizes, and `TestUnscannedReplicaDelaysFinalizeAndThenReportsNoAbsence` expects the refusal.
+
+**Cost.** Such conditions need `upgrade finalize`. An event that was erased before any replica indexed it is still missed, since only a hash of its spelling remains;
+`TestConditionCountsAnUnlistedSpellingThatWasErasedBeforeItsIndex` is expected to fail.
