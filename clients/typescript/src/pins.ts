@@ -1,6 +1,7 @@
 import { ensure } from "./errors.js";
 import { getCountry } from "./names.js";
 import type { Registry } from "./registry.js";
+import type { Route } from "./routing.js";
 
 /** Consent to the grants with `subject` that `issuer`, its successor by rotation, or one of its ancestors signs. */
 export interface Pin {
@@ -21,9 +22,11 @@ export function checkPin({ shard, issuer, subject }: Pin): void {
   );
 }
 
-/** Returns the pins for `shard`, as members of a `GetWriterState` request. */
-export function selectPins(pins: readonly Pin[], registry: Registry, shard: string): Omit<Pin, "shard">[] {
-  const selected = pins.filter((pin) => [shard, `${getCountry(shard)}/*`].includes(pin.shard));
-  if (selected.length === 0 && registry.getShard(shard).inherits) return selectPins(pins, registry, getCountry(shard));
+/** Returns the pins for a route, as members of a `GetWriterState` request. A port without a shard keeps its own. */
+export function selectPins(pins: readonly Pin[], registry: Registry, { shard, forPort }: Route): Omit<Pin, "shard">[] {
+  const selected = pins.filter((pin) => [forPort ?? shard, `${getCountry(shard)}/*`].includes(pin.shard));
+  if (selected.length === 0 && (forPort !== undefined || registry.getShard(shard).inherits)) {
+    return selectPins(pins, registry, { shard: getCountry(shard) });
+  }
   return selected.map(({ issuer, subject }) => ({ issuer: Buffer.from(issuer, "hex").toString("base64"), subject }));
 }

@@ -395,7 +395,7 @@ export class Writer {
     signal: AbortSignal,
   ): Promise<WriterGrant[]> {
     const { shard } = route;
-    const pins = selectPins(this.pins, await this.country.getRegistry(shard, signal), shard);
+    const pins = selectPins(this.pins, await this.country.getRegistry(shard, signal), route);
     const responses = await this.country.callReplicas(shard, signal, async (endpoint) => {
       const pages = [];
       let fromGrant = 0n;
