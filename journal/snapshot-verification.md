@@ -44,6 +44,8 @@ computations also catch a `Reduce` that is not deterministic. `RecomputeManifest
   invented grants. So each attester is traced by signatures from the genesis. Only then do the attesters
   vouch for the verifier state, whose hash is in the manifest, and that state shows revocations up to the
   head. What remains: a majority that also holds two *revoked* attester keys can hide their revocation.
+  No start from a snapshot can prevent that. Only the skipped entries show the revocation, and that majority supplies the checkpoint's state and every search of them.
+  `TestMajorityCannotHideTheRevocationOfTwoAttesters` has the expected failure.
 - **Distinct keys are not enough.** One grant can rotate to a second key, and a grant that delegates can
   issue any number. Attestations need distinct keys and distinct grants that cannot delegate.
 - **The attestation check runs last**, at the head, since an attester's grant may be younger than the
@@ -84,6 +86,5 @@ and so block every other attester. One manifest can list 390,000 chunks, so a li
 | A byte quota for each grant | Chunks are shared between manifests and attesters, and no default suits both a small port and a 40 GB view. |
 | **Count limits for each level of attestation and each grant, and no more bytes than are free** | Chosen. It needs no setting. |
 
-Only the last was built. One attester can still take half of a node's free space, and new snapshots are then refused
-until its grant is revoked and the hour for unattested uploads has passed. Appends and stored snapshots are not affected.
-Revoking only an ancestor of its grant frees nothing, because the store reads revoke entries and not the grant tree.
+Only the last was built. One attester could then take half of a node's free space; it is now limited to a third.
+Revoking an ancestor of its grant [frees its snapshots too](bugs/revoked-issuer-freed-no-snapshots.md).

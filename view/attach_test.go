@@ -97,6 +97,21 @@ func TestKilledViewAttachesAndAppliesTheTombstonesOfItsDowntime(t *testing.T) {
 	}
 }
 
+func TestErasureReachesTheSharedRowsOfAStoppedView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, options := newFixture(t), newSharedOptions(t)
+		f.killAfterSave(t, options)
+		f.admin.EraseKey("k")
+		f.Compact()
+		time.Sleep(day)
+		var err error
+		if hasSharedMarker(options) {
+			err = errors.New("shared memory has erased content")
+		}
+		testutil.ExpectFailure(t, "shared memory has erased content", err)
+	})
+}
+
 func TestViewThatIsKilledDuringARebuildHidesTheRowAndRepeatsIt(t *testing.T) {
 	for _, isStub := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -84,6 +84,21 @@ func TestForgedSnapshotWithTwoValidAttestationsIsTrusted(t *testing.T) {
 	f.openView(f.Source, Options{MinAttestationCount: 3}).requireState("e1;e2;")
 }
 
+func TestMajorityCannotHideTheRevocationOfTwoAttesters(t *testing.T) {
+	f, _ := newRestoreFixture(t)
+	attesters := []*logtest.Writer{f.Log.AddWriter("a", entry.PermissionAttest), f.Log.AddWriter("b", entry.PermissionAttest)}
+	for _, attester := range attesters {
+		f.Log.AppendWithoutEffect(attester.Sign(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: attester.Grant}}))
+	}
+	f.attestManifest(f.forgeSnapshot(), attesters...)
+	f.openView(f.Source, Options{IgnoreSnapshots: true}).requireState("e1;e2;")
+	var err error
+	if state := string(f.openView(f.Source, Options{}).getAtHead("k").State); state != "e1;e2;" {
+		err = fmt.Errorf("the row has state %q", state)
+	}
+	testutil.ExpectFailure(t, `the row has state "forged"`, err)
+}
+
 func TestBadSnapshotIsRefusedWithReasonAndOlderOneIsUsed(t *testing.T) {
 	type attack struct {
 		*fixture

@@ -104,6 +104,16 @@ func (l *Log) AppendWithoutSignatureCheck(data []byte) uint64 {
 	return l.requireAccepted(l.applyLocked(prepared))
 }
 
+// AppendWithoutEffect is AppendData for a compromised majority that takes a valid entry as invalid.
+// From then on the log's verdicts and checkpoints are that majority's.
+func (l *Log) AppendWithoutEffect(data []byte) {
+	prepared := &verifier.Prepare(l.ID, [][]byte{data})[0]
+	prepared.Err = entry.Errorf(entry.CodeInvalidSignature, "the majority ignores the entry")
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.applyLocked(prepared)
+}
+
 func (l *Log) applyLocked(prepared *verifier.Prepared) verifier.Verdict {
 	verdict := l.verifier.Apply(prepared, l.clock)
 	l.records = append(l.records, entry.Record{Position: verdict.Position, Timestamp: l.clock, Data: prepared.Data})
