@@ -33,8 +33,9 @@ type Log struct {
 	directory string
 	// lossSequence is the sequence number of the last replayed loss record, or 0.
 	lossSequence uint64
-	// appendedBytes counts the replayed and appended bytes of all groups.
+	// appendedBytes counts the replayed and appended bytes of all groups, and paddingBytes, which only Run uses.
 	appendedBytes atomic.Int64
+	paddingBytes  int64
 	releaseTicks  <-chan time.Time
 
 	// eraseSlot is held during an erasure. startedErasureCount numbers them, and lastErasure is

@@ -238,3 +238,23 @@ func TestGroupWithManyRecordsIsAskedToStoreBeforeItIsAskedToRewrite(t *testing.T
 		}
 	})
 }
+
+func TestIdleGroupIsAskedToReleaseWhenItPinsMostlyPadding(t *testing.T) {
+	const syncCount, allowedBytes = 64, 64 << 10
+	newDisk(t).useLog(func(log *Log) {
+		requestCount := 0
+		idle, _ := log.OpenGroup(1, func(bool) { requestCount++ })
+		busy, _ := log.OpenGroup(2, func(bool) {})
+		appendDurably(idle, 1, []byte("idle"))
+		for write := range uint64(syncCount) {
+			appendDurably(busy, write+1, []byte("small"))
+		}
+		log.countPadding(log.GetStatus())
+		for range 2 {
+			idle.checkRetention(0, allowedBytes)
+		}
+		if requestCount != 1 {
+			t.Fatalf("the group got %d requests while the log has %d bytes, expected 1 above %d", requestCount, log.GetStatus().Bytes, allowedBytes)
+		}
+	})
+}

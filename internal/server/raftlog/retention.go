@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -44,7 +45,7 @@ func (l *Log) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		status := l.wal.GetStatus()
-		if status.Bytes <= retainedBytes {
+		if l.countPadding(status); status.Bytes <= retainedBytes {
 			continue
 		}
 		oldest := status.LastSequence + 1
@@ -61,6 +62,13 @@ func (l *Log) Run(ctx context.Context) {
 			_ = l.truncate(ctx, oldest, l.wal.Drop)
 		}
 	}
+}
+
+// countPadding adds the log's new padding to appendedBytes. Under a light load each small record has a block of its own,
+// so an idle group pins far more than the later records' size.
+func (l *Log) countPadding(status wal.Status) {
+	l.appendedBytes.Add(status.PaddingBytes - l.paddingBytes)
+	l.paddingBytes = status.PaddingBytes
 }
 
 // Erase returns once no file holds a byte of any record that was appended before the call. The

@@ -55,6 +55,8 @@ type Status struct {
 	// SyncCount and SyncDuration total the batches written since Open.
 	SyncCount    uint64
 	SyncDuration time.Duration
+	// PaddingBytes totals the headers of those batches, and what rounds them up to whole blocks.
+	PaddingBytes int64
 }
 
 // Log is an open write-ahead log. Its methods are safe for concurrent use, and only Close,

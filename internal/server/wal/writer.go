@@ -116,6 +116,7 @@ func (w *writer) writeBatch(b *batch) error {
 	}
 	w.log.mutex.Lock()
 	w.log.status.Bytes += size
+	w.log.status.PaddingBytes += size - b.payloadSize
 	w.log.status.SyncCount++
 	w.log.status.SyncDuration += time.Since(startTime)
 	w.log.mutex.Unlock()
