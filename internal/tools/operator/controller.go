@@ -1,12 +1,16 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -26,6 +30,24 @@ type Controller struct {
 	OnError func(error)
 
 	unreachableSince map[string]time.Time
+	// blockedCopies has the new replicas of open moves that report one of blockingProblems. Those that
+	// stayed so for DeadAfter remain after the cancellation, so that their nodes are the last choice.
+	blockedCopies map[replicaKey]blockedCopy
+}
+
+// blockingProblems are the codes with which a node or a replica reports that it cannot copy a shard.
+var blockingProblems = []string{"disk_full", "replica_not_open", "catch_up_failed"}
+
+type replicaKey struct {
+	shard    entry.ShardName
+	nodeName string
+}
+
+// blockedCopy is since when a replica has been blocked at position.
+type blockedCopy struct {
+	since       time.Time
+	position    uint64
+	wasCanceled bool
 }
 
 // Run returns nil when ctx ends, or an error if the client's key may not change the registry. It
@@ -48,6 +70,7 @@ func (c *Controller) Run(ctx context.Context, onReady func() error) error {
 	if err := onReady(); err != nil {
 		return err
 	}
+	c.blockedCopies = map[replicaKey]blockedCopy{}
 	for c.unreachableSince = map[string]time.Time{}; ctx.Err() == nil; wait.Sleep(ctx, controllerInterval) {
 		stepContext, cancel := context.WithTimeout(ctx, controllerStepTimeout)
 		if err := c.runStep(stepContext); err != nil && stepContext.Err() == nil {
@@ -72,7 +95,7 @@ func (c *Controller) runStep(ctx context.Context) error {
 		}
 		status := cluster.getShardStatus(shard)
 		destination := status.findReplica(move.To)
-		switch supportErr := cluster.checkNodeSupport(shard, destination.node); {
+		switch supportErr := cmp.Or(cluster.checkNodeSupport(shard, destination.node), c.observeCopy(cluster, shard, destination)); {
 		case status.Leader == "":
 		case !isRollingBack(shard) && (c.isDead(move.To) || supportErr != nil && !destination.isVoting()):
 			err = errors.Join(err, supportErr, c.startRollback(ctx, cluster, shard))
@@ -92,9 +115,49 @@ func (c *Controller) runStep(ctx context.Context) error {
 			err = errors.Join(err, planErr)
 			continue
 		}
+		move.To = c.findUntriedSpare(cluster, shard, move)
 		return c.MoveReplica(ctx, move)
 	}
 	return err
+}
+
+// observeCopy fails once destination, the new replica of an open move, has been blocked without progress for DeadAfter.
+func (c *Controller) observeCopy(cluster *clusterState, shard registry.ShardDefinition, destination ReplicaStatus) error {
+	key := replicaKey{shard.Name, destination.Name}
+	problems := slices.Concat(cluster.reports[destination.node.Number].GetProblems(), destination.report.GetProblems())
+	index := slices.IndexFunc(problems, func(problem *api.Problem) bool { return slices.Contains(blockingProblems, problem.Code) })
+	if index < 0 || destination.isVoting() || isRollingBack(shard) {
+		delete(c.blockedCopies, key)
+		return nil
+	}
+	blocked, isKnown := c.blockedCopies[key]
+	if !isKnown || blocked.position != destination.report.GetPosition() {
+		blocked = blockedCopy{since: time.Now(), position: destination.report.GetPosition()}
+	}
+	blocked.wasCanceled = time.Since(blocked.since) >= c.DeadAfter
+	if c.blockedCopies[key] = blocked; !blocked.wasCanceled {
+		return nil
+	}
+	return newUnsafeChangeError("node %s has copied nothing of %s for %s: %s", destination.Name, shard.Name, c.DeadAfter, problems[index].Message)
+}
+
+// findUntriedSpare returns a destination for move to which no copy of the shard was canceled. It returns "" if no copy was, or
+// if there is no other spare; the next attempt then gets DeadAfter again.
+func (c *Controller) findUntriedSpare(cluster *clusterState, shard registry.ShardDefinition, move Move) string {
+	others := *cluster
+	others.reports = maps.Clone(cluster.reports)
+	for _, node := range cluster.registry.ListNodes() {
+		if c.blockedCopies[replicaKey{shard.Name, node.Name}].wasCanceled && !shard.HasReplicaOn(node.Number) {
+			delete(others.reports, node.Number)
+		}
+	}
+	members, _, err := others.planMembers(shard, move)
+	index := slices.IndexFunc(members, func(node entry.Node) bool { return !shard.HasReplicaOn(node.Number) })
+	if err == nil && index >= 0 && len(others.reports) < len(cluster.reports) {
+		return members[index].Name
+	}
+	maps.DeleteFunc(c.blockedCopies, func(key replicaKey, _ blockedCopy) bool { return key.shard == shard.Name })
+	return ""
 }
 
 // observeNodes counts a node as unreachable only if no replica hears it either, since the fault may be in the Controller's network.
