@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -102,7 +101,7 @@ func TestEqualRowsHaveDifferentHoldersAfterOneErasure(t *testing.T) {
 }
 
 func TestRetriedHoldingsFinishDespiteSlowHistoryOfReusedContainer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		_, source, _ := openViewOfReusedTote(t, 1)
 		v, err := openSlowView(t, source.Source), error(ErrIndexIncomplete)
 		for callCount := 0; err != nil && callCount < 100; callCount++ {

@@ -80,7 +80,7 @@ func (f *fixture) killAfterSave(t *testing.T, options Options) (savedPosition, s
 
 func TestKilledViewAttachesAndAppliesTheTombstonesOfItsDowntime(t *testing.T) {
 	for _, isCompacted := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, options := newFixture(t), newSharedOptions(t)
 			_, position := f.killAfterSave(t, options)
 			if !hasSharedMarker(options) {
@@ -98,7 +98,7 @@ func TestKilledViewAttachesAndAppliesTheTombstonesOfItsDowntime(t *testing.T) {
 }
 
 func TestErasureReachesTheSharedRowsOfAStoppedView(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), newSharedOptions(t)
 		f.killAfterSave(t, options)
 		f.admin.EraseKey("k")
@@ -114,7 +114,7 @@ func TestErasureReachesTheSharedRowsOfAStoppedView(t *testing.T) {
 
 func TestViewThatIsKilledDuringARebuildHidesTheRowAndRepeatsIt(t *testing.T) {
 	for _, isStub := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, options := newFixture(t), newSharedOptions(t)
 			f.admin.AppendEvent("plain", "k", "a")
 			erased := f.admin.AppendEvent("plain", "k", "marker")
@@ -158,7 +158,7 @@ func (f *fixture) killBeforeTombstone(t *testing.T, options Options) {
 }
 
 func TestRowsWhoseStubsCiteLaterTombstonesAreAttachedAndServedOnlyAfterThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), newSharedOptions(t)
 		f.admin.AppendEvent("plain", "k", "a")
 		erased := f.admin.AppendEvent("plain", "k", "b")
@@ -179,7 +179,7 @@ func TestRowsWhoseStubsCiteLaterTombstonesAreAttachedAndServedOnlyAfterThem(t *t
 
 func TestAttachedRowsAreDiscardedIfATombstoneThatTheirStubsMayCiteIsRejected(t *testing.T) {
 	for _, rejectedIndex := range []int{0, 1} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, options := newFixture(t), newSharedOptions(t)
 			f.admin.AppendEvent("plain", "k", "a")
 			f.admin.AppendEvent("plain", "other", "b")
@@ -201,7 +201,7 @@ func TestAttachedPendingRowStallsNoCheckpoint(t *testing.T) {
 			if eventType == "scanned" && erasureCount == 2 {
 				continue
 			}
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f, _ := newStubFixture(t)
 				options, source := newSharedOptions(t), unreachableHistorySource{f.Source}
 				positions := []uint64{f.admin.AppendEvent(eventType, "pending", "a"), f.admin.AppendEvent(eventType, "pending", "b")}
@@ -225,7 +225,7 @@ func TestAttachedPendingRowStallsNoCheckpoint(t *testing.T) {
 
 func TestCloseKeepsTheSharedRowsIfItCannotSaveThem(t *testing.T) {
 	for _, hasSharedMemory := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, options := newFixture(t), newPrivateOptions(t)
 			if hasSharedMemory {
 				options = newSharedOptions(t)
@@ -271,7 +271,7 @@ func TestDamagedOrForeignSharedRowsAreRefused(t *testing.T) {
 		"another chain":   {func(_ *fixture, _ Options, s *alteredSource) error { s.hasOtherChain = true; return nil }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f, options := newFixture(t), newSharedOptions(t)
 				expectedPosition, _ := f.killAfterSave(t, options)
 				source := alteredSource{Source: f.Source}
@@ -287,7 +287,7 @@ func TestDamagedOrForeignSharedRowsAreRefused(t *testing.T) {
 }
 
 func TestAttachedViewDeletesASavedStateThatPrecedesATombstone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), newSharedOptions(t)
 		erased := f.admin.AppendEvent("plain", "k", "marker")
 		f.saveAtHead(f.Source, options)
@@ -308,7 +308,7 @@ func TestAttachedViewDeletesASavedStateThatPrecedesATombstone(t *testing.T) {
 }
 
 func TestCloseSavesAllRowsAndLeavesOnlyLargeOnesInSharedMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const paddingBytes = 1 << 20
 		f, options := newFixture(t), newSharedOptions(t)
 		f.definition.Reduce, f.definition.NewIndex = newPaddedReduce(paddingBytes), nil
@@ -339,7 +339,7 @@ func TestCloseSavesAllRowsAndLeavesOnlyLargeOnesInSharedMemory(t *testing.T) {
 
 func TestViewDeletesItsRowsInAnEarlierSharedMemoryDirectory(t *testing.T) {
 	for _, newOptions := range []func(*testing.T) Options{newSharedOptions, newPrivateOptions} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, earlier, options := newFixture(t), newSharedOptions(t), newOptions(t)
 			options.CacheDirectory = earlier.CacheDirectory
 			savedPosition, sharedPosition := f.killAfterSave(t, earlier)
@@ -352,7 +352,7 @@ func TestViewDeletesItsRowsInAnEarlierSharedMemoryDirectory(t *testing.T) {
 }
 
 func TestViewDeletesTheRowsOfADroppedShardInAnEarlierSharedMemoryDirectory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, earlier, options := newFixture(t), newSharedOptions(t), newSharedOptions(t)
 		options.CacheDirectory = earlier.CacheDirectory
 		if f.killAfterSave(t, earlier); !hasSharedMarker(earlier) {
@@ -369,7 +369,7 @@ type otherShardSource struct{ viewsource.Source }
 func (otherShardSource) GetShardID() entry.Hash { return entry.Hash{1} }
 
 func TestCloseDuringARebuildLeavesNoErasedContent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const paddingBytes = 1 << 20
 		f, options := newFixture(t), newSharedOptions(t)
 		f.definition.Reduce, f.definition.NewIndex = newPaddedReduce(paddingBytes), nil
@@ -389,7 +389,7 @@ func TestCloseDuringARebuildLeavesNoErasedContent(t *testing.T) {
 }
 
 func TestAttachedViewLoadsThePayloadsThatWereMissingAtTheKill(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, _ := newPayloadFixture(t)
 		f.appendSnapshot(f.openAttesters()...)
 		source, options := &payloadSource{Source: f.Source}, newSharedOptions(t)

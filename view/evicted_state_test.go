@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -17,7 +16,7 @@ func (s evictedRecordSource) GetChainHash(ctx context.Context, position uint64) 
 }
 
 func TestSnapshotReplacesASavedStateAtAnEvictedPosition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		savedPosition := f.admin.AppendEvent("plain", "k", "e1")
 		v := f.openView(f.Source, options)

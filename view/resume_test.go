@@ -114,7 +114,7 @@ func TestClosedViewResumesWithoutReducingOldEvents(t *testing.T) {
 }
 
 func TestViewThatIsKilledUnderLoadResumesFromItsLastSave(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		f.appendToKeys(0, 3*finalChangeCount, "expiring", "a")
 		v := f.openView(f.Source, options)
@@ -161,7 +161,7 @@ func TestSaveWritesOnlyTheChangedRows(t *testing.T) {
 
 func TestSaveCopiesARowOnceHoweverOftenItHasChanged(t *testing.T) {
 	const paddingBytes = 64 << 10
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), newPrivateOptions(t)
 		f.definition.Reduce, f.definition.NewIndex = newPaddedReduce(paddingBytes), nil
 		v := f.openView(f.Source, options)
@@ -287,7 +287,7 @@ func TestErasedContentLeavesTheSavedState(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 				f.admin.AppendEvent("plain", "other", "kept")
 				erased := f.admin.AppendEvent("expiring", "k", "marker")
@@ -316,7 +316,7 @@ func TestErasedContentLeavesTheSavedState(t *testing.T) {
 
 func TestStateIsDeletedIfARebuildKeepsErasedContentInIt(t *testing.T) {
 	for _, isClosed := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunBubble(t, func(t *testing.T) {
 			f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 			erased := f.admin.AppendEvent("plain", "k", "marker")
 			v := f.requireStart(unreachableHistorySource{f.Source}, options, f.saveAtHead(f.Source, options))
@@ -375,7 +375,7 @@ func TestViewStopsListingChangesAboveItsLimitAndThenSavesAllRows(t *testing.T) {
 }
 
 func TestViewServesAlthoughItsStateCannotBeSaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir()}
 		f.admin.AppendEvent("plain", "k", "a")
 		v := f.requireStart(f.Source, options, f.saveAtHead(f.Source, options))
@@ -396,7 +396,7 @@ func TestViewServesAlthoughItsStateCannotBeSaved(t *testing.T) {
 }
 
 func TestBusyViewSavesOnlyOnCloseAndAQuietOneOnceItsBudgetAllows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), newPrivateOptions(t)
 		const keyCount = DefaultSaveBytesPerSecond / bytesPerChange * 11 / 10
 		padding := make([]byte, 2*smallSaveBytes/keyCount)
@@ -435,7 +435,7 @@ func TestBusyViewSavesOnlyOnCloseAndAQuietOneOnceItsBudgetAllows(t *testing.T) {
 }
 
 func TestBusyViewWithALargerBudgetResumesAfterAKill(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f, options := newFixture(t), Options{CacheDirectory: t.TempDir(), SaveBytesPerSecond: 64 << 20}
 		const keyCount = DefaultSaveBytesPerSecond / bytesPerChange * 11 / 10
 		padding := make([]byte, smallSaveBytes*5/4/keyCount)

@@ -60,7 +60,7 @@ func TestStartRequestsASnapshotInsteadOfALongReplay(t *testing.T) {
 		{name: "no attester", entryCount: 20, isAttesterClosed: true, isRequestExpected: true},
 	} {
 		t.Run(tested.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f := newFixture(t)
 				source := &demandSource{Attester: f.newAttesterSource("attester")}
 				attester := f.openView(source, Options{Attest: true})
@@ -97,7 +97,7 @@ func TestStartRequestsASnapshotInsteadOfALongReplay(t *testing.T) {
 }
 
 func TestAwaitedSnapshotPreemptsOnlyOneEarlierUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		source := &demandSource{Attester: f.newAttesterSource("attester")}
 		attester := f.openView(source, Options{Attest: true})
@@ -168,7 +168,7 @@ func (s *evictingSource) AwaitSnapshot(ctx context.Context, baseHash entry.Hash,
 func TestStartTakesTheSuccessorOfASnapshotThatTheReplicasEvict(t *testing.T) {
 	for _, name := range []string{"while it waits", "before its download"} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
 				f := newFixture(t)
 				source := &evictingSource{demandSource: &demandSource{Attester: f.newAttesterSource("attester")}}
 				source.attester = f.openView(source.demandSource, Options{Attest: true})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -136,7 +135,7 @@ func TestStartTakesTheSourceOfTheModelAndLosesNoRows(t *testing.T) {
 				for flags := range 4 {
 					c := startCase{ownRows, snapshot, flags&1 != 0, flags&2 != 0, fault}
 					if ownRows != "none" || !c.isFarBehind && fault != "evicted" {
-						t.Run(fmt.Sprint(c), func(t *testing.T) { synctest.Test(t, c.runStart) })
+						t.Run(fmt.Sprint(c), func(t *testing.T) { testutil.RunBubble(t, c.runStart) })
 					}
 				}
 			}

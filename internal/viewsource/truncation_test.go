@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/custody"
@@ -23,7 +22,7 @@ func (truncatedSource) GetHeadPosition(context.Context) (uint64, error) {
 }
 
 func TestStartingViewStopsAtATruncation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		log := logtest.NewLog(t)
 		sources := map[entry.ShardName]viewsource.Source{log.Name: truncatedSource{memorysource.NewShard(log)}}
 		v := testutil.Must(view.OpenSources(custody.NewDefinition(), sources, view.Options{Logger: slog.New(slog.DiscardHandler)}))
