@@ -98,6 +98,9 @@ func (h *proxyHandler) serveAppend(writer http.ResponseWriter, request *http.Req
 	shard, content, err := parseAppendRequest(writer, request)
 	result := client.Result{Outcome: client.Refused, Err: err}
 	if err == nil {
+		for _, event := range content.Events {
+			content.RequestKeys = append(content.RequestKeys, event.Key)
+		}
 		var keys keyNormalizer
 		keys.normalizeKeys(content.Events)
 		keys.printSummary(&application{stderr: noticeWriter(writer.Header())})

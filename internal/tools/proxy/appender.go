@@ -62,6 +62,8 @@ func (a *Appender) Close() {
 // Content is what a request asks to append.
 type Content struct {
 	Events []entry.Event
+	// RequestKeys, if not nil, has the key of each event as the request spelled it.
+	RequestKeys [][]byte
 	// IfLastPosition, if not nil, is the condition of client.Writer.AppendIf.
 	IfLastPosition *uint64
 }
@@ -118,6 +120,7 @@ func (a *Appender) getUnsentResult(shard entry.ShardName, pending *request, caus
 	if target == nil {
 		return newUnqueuedRefusal(cause)
 	}
+	target.adoptEarlierID(pending)
 	return target.getUnansweredResult(pending, cause)
 }
 

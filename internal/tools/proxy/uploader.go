@@ -43,12 +43,14 @@ type uploader struct {
 // request has an ID that is the encoded idempotency key, followed by the SHA-256 of the content.
 type request struct {
 	client.OutboxEntry
-	result chan client.Result
+	// earlierID is the ID of Content.getEarlierContent.
+	earlierID []byte
+	result    chan client.Result
 	// isAbandoned keeps a request that has its answer from being queued.
 	isAbandoned atomic.Bool
 }
 
-func newRequest(idempotencyKey string, content Content) *request {
+func computeRequestID(idempotencyKey string, content Content) []byte {
 	hash := sha256.New()
 	for _, event := range content.Events {
 		hash.Write(codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(nil, event.Type), event.Key), event.Payload))
@@ -56,13 +58,19 @@ func newRequest(idempotencyKey string, content Content) *request {
 	if content.IfLastPosition != nil {
 		hash.Write(binary.BigEndian.AppendUint64(nil, *content.IfLastPosition))
 	}
+	return hash.Sum(codec.AppendBytes(nil, idempotencyKey))
+}
+
+func newRequest(idempotencyKey string, content Content) *request {
 	return &request{
-		OutboxEntry: client.OutboxEntry{ID: hash.Sum(codec.AppendBytes(nil, idempotencyKey)), Events: content.Events, IfLastPosition: content.IfLastPosition},
+		OutboxEntry: client.OutboxEntry{ID: computeRequestID(idempotencyKey, content), Events: content.Events, IfLastPosition: content.IfLastPosition},
+		earlierID:   computeRequestID(idempotencyKey, content.getEarlierContent()),
 		result:      make(chan client.Result, 1),
 	}
 }
 
 func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Result {
+	u.adoptEarlierID(pending)
 	// A queued condition that cannot be resolved now would delay all later requests.
 	if pending.IfLastPosition != nil && len(pending.Events) > 0 && u.isUnqueued(pending) {
 		// The country's shard judges the condition of a port that is not open.
