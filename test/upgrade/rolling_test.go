@@ -36,17 +36,19 @@ func buildRelease(t *testing.T, commit string) string {
 	testutil.SkipIfShort(t)
 	directory, git := t.TempDir(), []string{"-C", harness.GetModuleRoot()}
 	testutil.RequirePrerequisite(t, "git and commit "+commit, exec.Command("git", append(git, "cat-file", "-e", commit)...).Run())
-	for _, command := range []*exec.Cmd{
-		exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), commit)...),
-		exec.Command("tar", "-xf", "source.tar"),
-		exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", "chainlog", "./cmd/chainlog"),
-	} {
-		command.Dir = directory
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", command, err, output)
+	return harness.BuildOnce(t, "chainlog-"+commit, func(path string) error {
+		for _, command := range []*exec.Cmd{
+			exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), commit)...),
+			exec.Command("tar", "-xf", "source.tar"),
+			exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/chainlog"),
+		} {
+			command.Dir = directory
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("%s: %w\n%s", command, err, output)
+			}
 		}
-	}
-	return filepath.Join(directory, "chainlog")
+		return nil
+	})
 }
 
 // startPreviousCluster starts a country that executable has created, with that program on each node and view.
