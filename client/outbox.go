@@ -103,7 +103,10 @@ type Outbox struct {
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
 	shardMismatch        atomic.Pointer[shardMismatch]
 	areReceiptsConfirmed atomic.Bool
-	// enqueuedIDs has the IDs, as strings, that have joined the queue since the last Upload ended.
+	// enqueueMutex is held until an Enqueue has committed, and guards enqueueCount.
+	enqueueMutex sync.Mutex
+	enqueueCount uint64
+	// enqueuedIDs maps an ID, as a string, to the enqueueCount with which it joined the queue, until an Upload that began later has ended.
 	enqueuedIDs sync.Map
 }
 
@@ -279,6 +282,9 @@ func (o *Outbox) runReadTransaction(read func(*bbolt.Tx) error) error {
 // or saved, whatever its events; an ID that was refused is queued again. One that a restore has lost
 // precedes all queued entries that were not lost.
 func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
+	o.enqueueMutex.Lock()
+	defer o.enqueueMutex.Unlock()
+	o.enqueueCount++
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
 		queue, records := getQueue(tx), tx.Bucket(entriesBucket)
 		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
@@ -330,7 +336,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 				return salted.result.Err
 			}
 			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition}
-			o.enqueuedIDs.Store(string(queued.ID), nil)
+			o.enqueuedIDs.Store(string(queued.ID), o.enqueueCount)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
 			if err := cmp.Or(pushID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
 				return err
@@ -339,7 +345,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		if maxEntryBytes == 0 {
 			return nil
 		}
-		return growReserve(tx, maxEntryBytes)
+		return cmp.Or(growReserve(tx, maxEntryBytes), growRefusalReserve(tx))
 	}))
 }
 
@@ -401,17 +407,22 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 // CountQueued returns the number of entries that have no final result.
 func (o *Outbox) CountQueued() (count int, _ error) {
 	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		queue := getQueue(tx)
-		cursor := queue.Cursor()
-		first, _ := cursor.First()
-		for ; isRequeued(first); first, _ = cursor.Next() {
-			count++
-		}
-		// Entries leave the queue in order, so its other keys are consecutive.
-		if first != nil {
-			count += int(queue.Sequence() - binary.BigEndian.Uint64(first) + 1)
-		}
+		count = countQueued(tx)
 		return nil
 	})
 	return count, o.convertError(err)
+}
+
+func countQueued(tx *bbolt.Tx) (count int) {
+	queue := getQueue(tx)
+	cursor := queue.Cursor()
+	first, _ := cursor.First()
+	for ; isRequeued(first); first, _ = cursor.Next() {
+		count++
+	}
+	// Entries leave the queue in order, so its other keys are consecutive.
+	if first != nil {
+		count += int(queue.Sequence() - binary.BigEndian.Uint64(first) + 1)
+	}
+	return count
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,6 +11,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 // outboxDatabase is a bbolt file whose damage gives errors, where bbolt panics.
@@ -32,6 +34,9 @@ func catchDamage(access func() error) (err error) {
 
 func openOutboxDatabase(path string) (database outboxDatabase, err error) {
 	err = catchDamage(func() (err error) {
+		if err = resetPartialOutbox(path); err != nil {
+			return err
+		}
 		if err = checkOutboxLength(path); err == nil {
 			// FreelistMapType splits a random run of free pages, which on a full disk can leave none for a large entry.
 			database.DB, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, FreelistType: bbolt.FreelistArrayType})
@@ -39,6 +44,29 @@ func openOutboxDatabase(path string) (database outboxDatabase, err error) {
 		return err
 	})
 	return database, err
+}
+
+// resetPartialOutbox empties a file whose initialization was cut short, as by a full disk. bbolt writes four pages,
+// of which the first has the transaction ID 0 until the first commit. So such a file never held an entry.
+func resetPartialOutbox(path string) error {
+	const magic, magicOffset, transactionIDOffset = 0xED0CDAED, 16, 64
+	initialBytes := 4 * os.Getpagesize()
+	if info, _ := os.Stat(path); info == nil || info.Size() == 0 || info.Size() >= int64(initialBytes) {
+		return nil
+	}
+	// The lock conflicts with bbolt's, so no other process can commit between the read and the truncation.
+	file, err := fileutil.Lock(path)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return bolterrors.ErrTimeout
+	} else if err != nil {
+		return err
+	}
+	header := make([]byte, transactionIDOffset+8)
+	_, readErr := file.ReadAt(header, 0)
+	if readErr == nil && binary.NativeEndian.Uint32(header[magicOffset:]) == magic && binary.NativeEndian.Uint64(header[transactionIDOffset:]) == 0 {
+		err = file.Truncate(0)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // checkOutboxLength refuses a truncated file, which a write would extend with zeros.

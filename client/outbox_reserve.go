@@ -1,6 +1,11 @@
 package client
 
-import "go.etcd.io/bbolt"
+import (
+	"cmp"
+	"encoding/binary"
+
+	"go.etcd.io/bbolt"
+)
 
 // reserveBucket maps its own name to zeros. bbolt writes a changed page to a free one, so on a full
 // disk an upload needs the pages of this value before it can free any.
@@ -16,6 +21,30 @@ func growReserve(tx *bbolt.Tx, entryBytes int) error {
 		return err
 	}
 	return reserve.Put(reserveBucket, make([]byte, sizeBytes))
+}
+
+// growRefusalReserve adds to the reserve the bytes by which the queued records and retriableBucket grow if all entries
+// are refused. It appends chunks, which the bucket's sequence counts, so that it need not rewrite the whole reserve.
+func growRefusalReserve(tx *bbolt.Tx) (err error) {
+	const bytesPerEntry, entriesPerChunk = 256, 64
+	reserve, chunk := tx.Bucket(reserveBucket), make([]byte, bytesPerEntry*entriesPerChunk)
+	for chunkCount := uint64(countQueued(tx) / entriesPerChunk); err == nil && reserve.Sequence() < chunkCount; {
+		var index uint64
+		index, err = reserve.NextSequence()
+		// The prefix sorts the chunks after the value of growReserve.
+		err = cmp.Or(err, reserve.Put(binary.BigEndian.AppendUint64([]byte{0xff}, index), chunk))
+	}
+	return err
+}
+
+// encodeWithinReserve is encode, but omits a refusal's message once the reserve is in use, since its length has no limit.
+func (r *outboxRecord) encodeWithinReserve(tx *bbolt.Tx) []byte {
+	if r.outcome != Refused || tx.Bucket(reserveBucket) != nil {
+		return r.encode()
+	}
+	shortened := *r
+	shortened.refusal.Message = "no space for details"
+	return shortened.encode()
 }
 
 func releaseReserve(tx *bbolt.Tx) error {

@@ -19,8 +19,11 @@ func (r *outboxRecord) getShard(outboxShard entry.ShardName) entry.ShardName {
 }
 
 // selectWriteShard sets u.writeShard, and checks the ID of each shard that the outbox has used.
-// An outbox that has used its port's own shard never returns to the country's.
+// An outbox that has used its port's own shard returns to the country's only if a recovery loses that shard.
 func (u *upload) selectWriteShard(ctx context.Context) error {
+	if err := u.leaveLostShard(ctx); err != nil {
+		return err
+	}
 	writeShard, countryShard := u.shard, entry.ShardName(u.shard.GetCountry())
 	storedID, err := u.readShardValue([]byte(u.shard))
 	if err == nil && storedID == nil && u.RoutesToCountry && !u.isSplit {
@@ -40,6 +43,7 @@ func (u *upload) selectWriteShard(ctx context.Context) error {
 	}
 	if err = u.checkShardID(ctx, writeShard); err == nil {
 		u.shardMismatch.Store(nil)
+		err = u.recordShardEpoch(ctx)
 	}
 	return err
 }

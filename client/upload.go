@@ -49,8 +49,8 @@ type upload struct {
 	endedGrants  endedGrants
 	// damageErr describes the damaged records that this upload has taken out of the queue.
 	damageErr error
-	// isPassed has the IDs of the entries that this upload has moved to the end of the queue.
-	isPassed map[string]bool
+	// waitErrors maps the ID of each entry that this upload has moved to the end of the queue to the reason.
+	waitErrors map[string]error
 	// isSplit reports that the country's shard has answered entry.CodeMoved.
 	isSplit bool
 }
@@ -71,8 +71,8 @@ func (o *Outbox) Upload(ctx context.Context, c *Client, onResult func(OutboxResu
 func (u *upload) runUpload(ctx context.Context) error {
 	u.uploadMutex.Lock()
 	defer u.uploadMutex.Unlock()
-	defer u.enqueuedIDs.Clear()
-	u.isPassed = map[string]bool{}
+	defer u.forgetEnqueuedIDs(u.getEnqueueCount())
+	u.waitErrors = map[string]error{}
 	err := u.uploadQueue(ctx)
 	if u.damageErr != nil {
 		return errors.Join(u.damageErr, err)
@@ -153,9 +153,15 @@ func (u *upload) dequeueDamaged(damaged queuedEntry) error {
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
 // that none allows.
 func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, err error) {
+	if err := u.waitErrors[string(batch[0].id)]; err != nil {
+		return nil, err
+	}
 	// A requeued entry can precede signed ones of the current session.
 	if !u.session.allowsContent(batch[0].content) || isRequeued(batch[0].queueKey) {
 		if u.state, err = u.fetchWriterState(ctx); err != nil {
+			return nil, err
+		}
+		if batch, err = u.passWaitingEntries(batch); err != nil || len(batch) == 0 {
 			return nil, err
 		}
 		grant, refusal := u.state.selectGrant(batch[0].content, 0, u.endedGrants)
@@ -193,42 +199,6 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 	}
 	signed = batch[:len(entries)]
 	return signed, u.storeBatch(signed)
-}
-
-func (u *upload) refuseLeadingEntries(batch []queuedEntry) error {
-	for i := range batch {
-		_, refusal := u.state.selectGrant(batch[i].content, 0, u.endedGrants)
-		if refusal == nil {
-			return u.storeBatch(batch[:i])
-		}
-		if !u.mayRefuse(batch[i].id) {
-			if i > 0 {
-				return u.storeBatch(batch[:i])
-			}
-			return u.keepUnauthorized(batch[0], refusal)
-		}
-		batch[i].record.outcome, batch[i].record.refusal = Refused, *refusal
-	}
-	return u.storeBatch(batch)
-}
-
-// keepUnauthorized leaves the first entry queued. It ends the upload, unless others may pass the entry.
-func (u *upload) keepUnauthorized(first queuedEntry, refusal *entry.Error) error {
-	if u.IsUnordered && !u.isPassed[string(first.id)] {
-		u.isPassed[string(first.id)] = true
-		return u.convertError(u.database.Update(func(tx *bbolt.Tx) error {
-			return cmp.Or(getQueue(tx).Delete(first.queueKey), pushQueuedID(getQueue(tx), first.id))
-		}))
-	}
-	return entry.Errorf(refusal.Code, "a queued entry with key %.200q waits for a grant: %s", first.content.Events[0].Key, refusal.Message)
-}
-
-func (o *Outbox) mayRefuse(id []byte) bool {
-	if o.MayRefuse != nil {
-		return o.MayRefuse(id)
-	}
-	_, isEnqueued := o.enqueuedIDs.Load(string(id))
-	return isEnqueued
 }
 
 // submitBatch submits the signed entries and stores what it learns.
@@ -335,7 +305,7 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
 			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id), recordKeyOrder(tx, &batch[i]))
 		}
-		err = cmp.Or(err, records.Put(id, record.encode()))
+		err = cmp.Or(err, records.Put(id, record.encodeWithinReserve(tx)))
 	}
 	return err
 }

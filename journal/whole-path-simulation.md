@@ -38,7 +38,7 @@ The first version failed in one of 300 seeds, for three reasons together:
   the Raft library, which repeats its probe for each heartbeat response, and the delayed responses arrive together. That is [fixed](repeated-appends-after-a-partition.md).
 - That link was limited to 60 kB/s, and `simnet` kept the packets' arrival times after the limit ended. `RemoveLinkLimit` now delivers them.
 - A Consumer that is pinned to the lagging replica ended with `permission_denied`, because its grant was newer than that replica's state.
-  That remains too. The test issues its grants before the faults.
+  A replica now denies a permission only on a confirmed state (`TestLaggingReplicaWithoutAMajorityDeniesNoPermission`). The test issues its grants before the faults.
 
 ## Not modelled
 

@@ -13,9 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ErrLocked reports that another process holds a lock.
-var ErrLocked = errors.New("locked by another process")
-
 func replaceFile(path string, data []byte, mode fs.FileMode) error {
 	return renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())
 }

@@ -3,6 +3,7 @@ package fileutil
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -29,3 +30,19 @@ func replaceFile(path string, data []byte, _ fs.FileMode) error {
 
 // SyncDirectory does nothing, because os.File cannot sync a directory on Windows.
 func SyncDirectory(string) error { return nil }
+
+// Lock is as on Unix. It locks the last possible byte, as bbolt does, so that the content stays accessible.
+func Lock(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	lastByte := &windows.Overlapped{Offset: math.MaxUint32, OffsetHigh: math.MaxUint32}
+	if err := windows.LockFileEx(windows.Handle(file.Fd()), windows.LOCKFILE_EXCLUSIVE_LOCK|windows.LOCKFILE_FAIL_IMMEDIATELY, 0, 1, 0, lastByte); err != nil {
+		if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(&os.PathError{Op: "lock", Path: path, Err: err}, file.Close())
+	}
+	return file, nil
+}

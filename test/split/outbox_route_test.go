@@ -1,0 +1,103 @@
+package split
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func (f *fixture) openOutbox() *client.Outbox {
+	outbox := testutil.Must(client.OpenOutbox(f.t.TempDir(), port))
+	f.t.Cleanup(func() { testutil.RequireNoError(f.t, outbox.Close()) })
+	outbox.RoutesToCountry = true
+	return outbox
+}
+
+func (f *fixture) enqueueKeys(outbox *client.Outbox, keys ...string) {
+	for _, key := range keys {
+		testutil.RequireNoError(f.t, outbox.Enqueue(client.OutboxEntry{ID: []byte(key), Events: []entry.Event{newEvent(key)}}))
+	}
+}
+
+// uploadWithoutReceipts saves the queued entries, which stay queued and signed because their receipt files cannot be written.
+func (f *fixture) uploadWithoutReceipts(outbox *client.Outbox, holder *client.Client) {
+	outbox.ReceiptDirectory = filepath.Join(f.t.TempDir(), "absent")
+	testutil.RequireCode(f.t, outbox.Upload(harness.NewContext(f.t), holder, nil), entry.CodeInternal)
+	outbox.ReceiptDirectory = ""
+}
+
+func TestOutboxFollowsAPortThatARestoreLosesAndThatOpensAgain(t *testing.T) {
+	f, backup := startFixture(t, singleNode), t.TempDir()
+	f.MustRun("", "backup", "nl/*", backup)
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.waitUntilOpen()
+	outboxes := map[entry.ShardName]*client.Outbox{country: f.openOutbox(), port: f.openOutbox()}
+	for _, outbox := range outboxes {
+		f.enqueueKeys(outbox, "saved")
+		testutil.RequireNoError(t, outbox.Upload(harness.NewContext(t), f.Client, nil))
+		f.enqueueKeys(outbox, "signed")
+		f.uploadWithoutReceipts(outbox, f.Client)
+		f.enqueueKeys(outbox, "unsigned")
+	}
+	node := f.Nodes[0]
+	node.Kill()
+	testutil.RequireNoError(t, node.Wipe())
+	harness.Run(t, "", "restore", "nl/*", backup, "--config", node.Command[slices.Index(node.Command, "--config")+1]).RequireExitCode(t, 0)
+	f.MustStart(node)
+	f.MustRun("", "recover", "nl/*", "--head", filepath.Join(backup, "heads"))
+	for _, shard := range []entry.ShardName{country, port} {
+		if shard == port {
+			f.MustRun("", "shard", "create", "NLAMS")
+		}
+		ctx, outbox := harness.NewContext(t), outboxes[shard]
+		testutil.Must(f.Client.GetConfirmedRegistry(ctx, "nl"))
+		testutil.RequireNoError(t, outbox.CheckReceipts(ctx, f.Client))
+		testutil.RequireCode(t, testutil.Must(outbox.GetResult([]byte("saved"))).Err, entry.CodeChainMismatch)
+		f.enqueueKeys(outbox, "saved")
+		testutil.RequireNoError(t, outbox.Upload(ctx, f.Client, nil))
+		var keys []string
+		for _, record := range f.ReadLog(shard) {
+			for _, event := range record.Events {
+				keys = append(keys, event.Key)
+			}
+		}
+		if expected := []string{"saved", "signed", "unsigned"}; !slices.Equal(keys, expected) {
+			t.Errorf("%s has the keys %q, expected %q", shard, keys, expected)
+		}
+	}
+}
+
+func TestOtherKeyUploadsAnEntryThatWasSignedForTheCountryShard(t *testing.T) {
+	f := startFixture(t, singleNode)
+	first, second, outbox := f.addKey(f.Client, "first", 0), f.addKey(f.Client, "second", 0), f.openOutbox()
+	f.enqueueKeys(outbox, "saved")
+	// The upload signs the second entry in the session of the first, and cannot send it.
+	ctx, cancel := context.WithCancel(harness.NewContext(t))
+	defer cancel()
+	err := outbox.Upload(ctx, first, func(client.OutboxResult) {
+		f.enqueueKeys(outbox, "signed")
+		cancel()
+	})
+	if err == nil {
+		t.Fatal("the canceled upload succeeded")
+	}
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.waitUntilOpen()
+	testutil.ExpectFailure(t, "did not save the filler of a moved entry: wrong_key", outbox.Upload(harness.NewContext(t), second, nil))
+}
+
+func TestPortRotatesAnUnusedKeyWithoutItsCountryShard(t *testing.T) {
+	f, countryNode, spareNode := startSeparatedFixture(t)
+	scanner := f.addKey(f.addKey(f.Client, "broker", 1), "scanner", 0)
+	f.MustRun("", "shard", "create", "NLAMS", "--nodes", spareNode.Name)
+	f.requireSavedIn(port, f.openWriter(f.Client))
+	countryNode.Kill()
+	_, err := f.Client.PlanRotation(harness.NewContext(t), port, scanner.GetSigner().GetPublicKey(), entry.GenerateSigner().GetPublicKey())
+	testutil.ExpectFailure(t, "reaches no majority of shard nl, which knows the grants", err)
+}
