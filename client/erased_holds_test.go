@@ -27,6 +27,7 @@ func TestLibraryErasesAHeldKeyOnlyIfTheHoldIsNamed(t *testing.T) {
 
 // startClusterWithLots returns the administrator's client of a cluster in which each of lots is in containerCount containers.
 func startClusterWithLots(t *testing.T, containerCount int, lots ...[]byte) (*fakecluster.Cluster, *client.Client) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	cluster := fakecluster.Start(t, 1)
 	var events []entry.Event

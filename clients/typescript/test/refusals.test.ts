@@ -19,6 +19,13 @@ test("a string with an unpaired surrogate is refused", async () => {
   await assert.rejects(client.getHistory(SHARD, "box\ud800"), { code: "invalid_argument" });
 });
 
+test("an eventTime without an offset is refused", async () => {
+  const payload = '{"holder":"terminal","eventTime":"2026-03-01T09:00:00"}';
+  const writer = cluster.createClient().createWriter(SHARD);
+  const result = await writer.appendEvents([{ type: "gate_in", key: "box", payload }]);
+  assert.match(result.outcome === "refused" ? result.error.message : result.outcome, /eventTime is/);
+});
+
 test("only a confirmed registry shows that a shard does not exist", async (context) => {
   const client = cluster.createClient();
   const oldHead = (await client.getHead("nl/_registry")).note;
