@@ -98,12 +98,13 @@ func (o *Options) getChunkDirectory(viewName string) string {
 	return filepath.Join(o.CacheDirectory, viewName+".chunks-v1")
 }
 
+// openCache creates no file, so a full disk keeps no shard from starting.
 func (s *shardView) openCache() error {
 	if err := s.openSavedState(); err != nil {
 		return err
 	}
 	s.cache = &chunkCache{directory: filepath.Join(s.view.getChunkDirectory(), s.id.String()), filters: map[entry.Hash]snapshot.KeyFilter{}}
-	return fileutil.CreateDirectory(s.cache.directory)
+	return nil
 }
 
 // removeOtherShards is removeOtherFiles, after it has deleted the rows in shared memory to which those files refer.

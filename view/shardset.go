@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -46,7 +46,7 @@ func (v *View) getShard(ctx context.Context, name entry.ShardName) (*shardView, 
 	return nil, entry.Errorf(entry.CodeUnknownShard, "view %q does not hold shard %q; it holds %v", v.definition.Name, name, shards.names)
 }
 
-// followNewShards adds the shards of Options.FollowedCountries until ctx ends. It retries each one separately, as while the cache directory's disk is full.
+// followNewShards adds the shards of Options.FollowedCountries until ctx ends. It retries each one separately.
 func (v *View) followNewShards(ctx context.Context, c *client.Client) {
 	var additions sync.Mutex
 	for name := range c.WatchNewShards(ctx, v.options.FollowedCountries, v.ListShards()) {
@@ -78,9 +78,12 @@ func listKeptShards(ctx context.Context, c *client.Client, viewName string, opti
 		} else if options.CacheDirectory == "" {
 			continue
 		}
+		// openCaches reports a directory that cannot be read.
+		files, _ := os.ReadDir(options.getChunkDirectory(viewName))
 		for _, name := range registry.ListDataShards() {
 			shard, _ := registry.GetShard(name)
-			if _, err := os.Stat(filepath.Join(options.getChunkDirectory(viewName), shard.ID.String())); err == nil && !slices.Contains(namedShards, name) {
+			isOfShard := func(file os.DirEntry) bool { return strings.HasPrefix(file.Name(), shard.ID.String()) }
+			if slices.ContainsFunc(files, isOfShard) && !slices.Contains(namedShards, name) {
 				names = append(names, name)
 			}
 		}

@@ -23,10 +23,10 @@ func TestFollowedShardIsAddedOnceItsCacheCanBeCreatedAndKeepsItsRows(t *testing.
 		logClient := cluster.NewClient(cluster.Country.AdminSigner)
 		v := testutil.Must(Open(t.Context(), logClient, newTrailDefinition(), []entry.ShardName{testShard}, options))
 		defer func() { _ = v.Close() }()
-		// The file makes the creation of the shard's directory fail.
+		// The file makes the creation of the directory for heads fail.
 		testutil.RequireNoError(t, v.WaitUntilReady(t.Context()))
 		synctest.Wait()
-		blockingPath := v.getChunkDirectory()
+		blockingPath := options.CacheDirectory
 		testutil.RequireNoError(t, errors.Join(os.Rename(blockingPath, blockingPath+".moved"), os.WriteFile(blockingPath, nil, 0o600)))
 		time.Sleep(10 * time.Second)
 		synctest.Wait()
