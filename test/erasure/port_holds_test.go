@@ -32,7 +32,7 @@ func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testin
 		"erased-container":    {hold, packing, "nl/rtm --port-only --key PARENT"},
 		"unnamed-port":        {packing, hold, "nl --key CHILD"},
 		"revived-packing":     {packing, formatAggregation("DELETE", 2002, "", "PARENT", "CHILD") + hold, "nl/rtm --port-only --key CHILD"},
-		"repeated-packing":    {"", formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + formatAggregation("ADD", 2101, "", "PARENT", "CHILD") + formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + hold, "nl/rtm --key CHILD"},
+		"repeated-packing":    {"", formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + formatAggregation("ADD", 2101, "", "PARENT", "CHILD") + hold, "nl/rtm --key CHILD"},
 	}
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
 	renameKeys := func(name, text string) string {
@@ -45,6 +45,8 @@ func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testin
 	cluster.MustRun(countryEvents, "append", "nl")
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	cluster.MustRun(portEvents, "append", "nl/rtm")
+	// The repeat needs a later log time than the repacking.
+	cluster.MustRun(renameKeys("repeated-packing", formatAggregation("ADD", 2100, "", "OTHER", "CHILD")), "append", "nl/rtm")
 	for name, testCase := range cases {
 		arguments := strings.Fields("erase " + renameKeys(name, testCase.arguments))
 		if result := cluster.Run("", arguments...); result.ExitCode != 3 || !strings.Contains(result.Stderr, "customs_hold.vet") {
