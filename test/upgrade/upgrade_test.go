@@ -24,12 +24,18 @@ type release struct {
 	*harness.Cluster
 	t         *testing.T
 	directory string
+	// commit is set by runOnEachRelease.
+	commit string
 }
 
 // runOnEachRelease runs test on the archive that generate.sh made with each release.
 func runOnEachRelease(t *testing.T, test func(*testing.T, release)) {
 	for _, commit := range []string{firstRelease, previousRelease, latestRelease} {
-		t.Run(commit, func(t *testing.T) { test(t, extractArchive(t, "testdata/"+commit+".zip")) })
+		t.Run(commit, func(t *testing.T) {
+			r := extractArchive(t, "testdata/"+commit+".zip")
+			r.commit = commit
+			test(t, r)
+		})
 	}
 }
 
@@ -62,6 +68,13 @@ func (r release) relocateObjectStore(process *devcluster.Process) {
 	path := r.getNodePath(process, provision.NodeConfigFileName)
 	config := regexp.MustCompile(`file://.*/cluster/`).ReplaceAllLiteral(testutil.Must(os.ReadFile(path)), []byte("file://"+r.Directory+"/"))
 	testutil.RequireNoError(r.t, os.WriteFile(path, config, 0o600))
+}
+
+func (r release) replaceInNodeConfigs(oldText, newText string) {
+	for _, process := range r.Nodes {
+		path := r.getNodePath(process, provision.NodeConfigFileName)
+		testutil.RequireNoError(r.t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(oldText), []byte(newText)), 0o600))
+	}
 }
 
 func (r release) getPath(elements ...string) string {
@@ -173,11 +186,24 @@ func checkBackupRestoresACountry(t *testing.T, r release) {
 	for _, process := range r.Nodes {
 		testutil.RequireNoError(t, process.Wipe())
 	}
+	// At feature level 1, nodes that may change the object store refuse a recovery that accepts a loss.
+	isLevel1WithStore := r.commit == previousRelease
+	if isLevel1WithStore {
+		r.replaceInNodeConfigs(`/objects/nl"`, `/objects/nl?access=read-only"`)
+	}
 	r.runOnNode(r.Nodes[0], "restore", "nl/*", r.getPath("backup"))
 	r.MustStart(r.Nodes...)
 	harness.WaitUntil(t, "the country recovers", func() bool {
 		return r.Run("", "recover", "nl/*", "--head", r.getPath("backup", "heads"), "--head", r.getPath("saved.head")).ExitCode == 0
 	})
+	if isLevel1WithStore {
+		r.MustRun("", "status", "--wait")
+		r.replaceInNodeConfigs("?access=read-only", "")
+		for _, process := range r.Nodes {
+			process.Stop()
+		}
+		r.MustStart(r.Nodes...)
+	}
 	r.requireReceiptsOnEveryNode(harness.DecodeLines[harness.ResultLine](t, r.readOutput("backup.jsonl"))[0].Position)
 	r.MustRun(harness.FormatEvents("later", 1), "append", "nl/rtm")
 }
