@@ -9,6 +9,10 @@
 **Fix.** A replica proposes at most 1,024 in all between two rounds of its exchange, which are 100 ms apart. If one that ends a live grant does not fit, it refuses the batch with `not_ready`.
 A resend of a saved entry is answered before that.
 
-**Test.** `TestNoEntryPrecedesARevocationThatEndsALiveGrant`.
+With only that fix, the case passed once and failed once on a saturated machine. By reading, a restarted node takes entries while it is still copying a peer's pool, 1,024 at a time.
+It now answers `not_ready` from its first page of each peer until that peer has no more, for at most 30 s. An entry can still precede a revocation that its node has not heard of,
+as before the first page or just after a partition: waiting for every peer would let one silent node stop all shards.
 
-**Cost.** A shard takes no entry until it has nearly caught up with a bulk revocation.
+**Tests.** `TestNoEntryPrecedesARevocationThatEndsALiveGrant`, `TestNoEntryIsTakenWhileThePoolHasABacklog`.
+
+**Cost.** A shard takes no entry until it has nearly caught up with a bulk revocation, and a starting node none until it has verified its peers' revocations.

@@ -40,6 +40,8 @@ type Pool struct {
 	size atomic.Int64
 	// hasOverflowed reports that maxPoolBytes has excluded an entry.
 	hasOverflowed atomic.Bool
+	// backlogCount counts the calls of BeginBacklog that have not ended.
+	backlogCount atomic.Int32
 
 	mutex       sync.Mutex
 	revocations []*pooledRevocation
@@ -75,6 +77,13 @@ func (p *Pool) AddPage(page *api.ListRevocationsResponse) {
 		}
 		p.addEntry(data, encodedPaths)
 	}
+}
+
+// BeginBacklog records that a peer has revocations which the pool may lack. Shards take no entry until endBacklog,
+// which may be called repeatedly.
+func (p *Pool) BeginBacklog() (endBacklog func()) {
+	p.backlogCount.Add(1)
+	return sync.OnceFunc(func() { p.backlogCount.Add(-1) })
 }
 
 func encodePaths(paths []entry.Hash) (encoded []byte) {
@@ -147,6 +156,7 @@ func (p *Pool) ListPage(ctx context.Context, request *api.ListRevocationsRequest
 	}
 	p.Growth.WaitUntil(ctx, func() bool { return uint64(p.size.Load()) > response.Next.Offset })
 	unseen := p.listFrom(response.Next.Offset)
+	response.HasMore = len(unseen) > maxBatchSize
 	for _, revocation := range unseen[:min(len(unseen), maxBatchSize)] {
 		response.Entries, response.SignerPaths = append(response.Entries, revocation.Data), append(response.SignerPaths, encodePaths(revocation.SignerPaths))
 		response.Next.Offset++

@@ -39,8 +39,10 @@ func NewTracker(pool *Pool) *Tracker {
 // Invalidate must follow each change of the shard's authority.
 func (t *Tracker) Invalidate() { t.settledSize.Store(-1) }
 
-// IsSettled reports that ListMissing would return nothing.
-func (t *Tracker) IsSettled() bool { return t.settledSize.Load() == t.pool.size.Load() }
+// IsSettled reports that ListPrerequisites would return nothing.
+func (t *Tracker) IsSettled() bool {
+	return t.pool.backlogCount.Load() == 0 && t.settledSize.Load() == t.pool.size.Load()
+}
 
 func (t *Tracker) useState(state *verifier.Verifier) verifier.Revocations {
 	if state != t.state {
@@ -70,8 +72,12 @@ func (t *Tracker) ListMissing(state *verifier.Verifier, timestamp int64) [][]byt
 }
 
 // ListPrerequisites returns the revocations to propose before a batch of entries. It returns at most maxBatchSize in all
-// between two calls of ListMissing, and fails with CodeNotReady if that would omit one that ends a live grant.
+// between two calls of ListMissing, and fails with CodeNotReady if that would omit one that ends a live grant, or if
+// the pool has a backlog.
 func (t *Tracker) ListPrerequisites(state *verifier.Verifier, timestamp int64) ([][]byte, *entry.Error) {
+	if t.pool.backlogCount.Load() > 0 {
+		return nil, entry.Errorf(entry.CodeNotReady, "this node is still reading the country's revocations for shard %s; send the same entry again", state.GetShardName())
+	}
 	effective, others := t.findMissing(state, timestamp)
 	limit := maxBatchSize - t.prependedCount
 	if len(effective) > limit {
