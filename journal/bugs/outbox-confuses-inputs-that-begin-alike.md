@@ -16,9 +16,9 @@ If the run begins like a known input, the flag covers no other input, except at 
 
 Choosing one input at the start, by the reason for its retry, failed 23 of 200 seeds of the model: a success then finished the wrong input. So an input's state changes only once the run can be no other's.
 
-One guess remains. An input that was read to its end continues only if it was the previous run's. Otherwise every retry of `[in, out]` would stop for as long as an offline `[in]` is remembered.
-A pipe whose source ended early must therefore be repeated before an equal, longer input. Lines with an `id` have no such case.
+An input that was read to its end may continue too, since a pipe's source can end early. So each retry of `[in, out]` stops once while an offline `[in]` is remembered.
+One preference remains: an interrupted input, or that of a failed previous run, goes before one that has exited with 0, which nobody has a reason to repeat.
 
-**Tests.** `TestLogHasEachEventOnceAfterRetriesInAnyOrder` is the model; 3,000 seeds passed once. The four cases are `TestNewLineIsNotTakenForALostOne`, `TestPipedRepeatOfARefusedLineDoesNotFollowALaterEvent`, `TestRepeatThatFitsTwoUnfinishedInputsStops` and `TestRetryOfAnInterruptedInputTakesNoLineOfAnotherInput`.
+**Tests.** `TestLogHasEachEventOnceAfterRetriesInAnyOrder` is the model; 400 seeds passed once. The four cases are `TestNewLineIsNotTakenForALostOne`, `TestPipedRepeatOfARefusedLineDoesNotFollowALaterEvent`, `TestRepeatThatFitsTwoUnfinishedInputsStops` and `TestRetryOfAnInterruptedInputTakesNoLineOfAnotherInput`.
 
 **Cost.** More stops with exit code 2 for lines without an `id`. One more member in an input's record, and one lookup for each line and each input that still fits.

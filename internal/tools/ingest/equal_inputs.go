@@ -38,9 +38,9 @@ func (m *matcher) followEqualInputs() (ambiguousID []byte) {
 			exhausted = append(exhausted, record)
 		}
 	}
-	// An input that was read to its end continues only if its source ended early, which the user repeats at once.
+	// Even an input that was read to its end may continue, since its source may have ended early.
 	index := slices.IndexFunc(exhausted, func(record *inputRecord) bool {
-		return len(holders) == 0 || record.getRetryReason() >= reasonInterrupted || record == m.previousInput
+		return len(holders) == 0 || record.getRetryReason() != reasonNone || record == m.previousInput
 	})
 	// The previous run has decided the lines before its stop.
 	isAnswered := m.isAtAnsweredStop() || m.answeredStopID != nil && slices.Contains(holders, m.previousInput)
@@ -49,7 +49,7 @@ func (m *matcher) followEqualInputs() (ambiguousID []byte) {
 		m.equalInputs = []*inputRecord{m.input}
 	case index < 0, len(holders) > 0 && (holders[0].hasLost || isAnswered):
 		m.equalInputs = holders
-	case len(holders) == 0, holders[0].getRetryReason() == reasonNone && exhausted[index].getRetryReason() != reasonNone:
+	case len(holders) == 0, holders[0].getRetryReason() == reasonNone && m.awaitsRetry(exhausted[index]):
 		m.equalInputs = exhausted[index : index+1]
 	default:
 		m.activateInput(exhausted[index])
@@ -63,6 +63,12 @@ func (m *matcher) followEqualInputs() (ambiguousID []byte) {
 		m.isTaken[maphash.Bytes(m.seed, m.chain.encodeID(record.id))] = true
 	}
 	return nil
+}
+
+// awaitsRetry reports whether record is unfinished, and no run without input can have finished it since.
+func (m *matcher) awaitsRetry(record *inputRecord) bool {
+	reason := record.getRetryReason()
+	return reason > reasonFailed || reason == reasonFailed && record == m.previousInput
 }
 
 // isAtAnsweredStop reports whether the previous run stopped at the chain's latest line.

@@ -66,6 +66,16 @@ func TestRepeatThatFitsTwoUnfinishedInputsStops(t *testing.T) {
 	}
 }
 
+func TestRetryOfAnInputWhoseSourceEndedEarlyIsNotTakenForALaterInput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendLines(f.reader, AssumeNothing, "scan_in")
+	f.appendLines(f.reader, AssumeNew, "scan_in scan_out")
+	f.requireStop("scan_in scan_out")
+	f.appendLines(f.writer, AssumeNew, "scan_in scan_out")
+	f.requireLog("scan_in scan_in scan_out scan_out")
+}
+
 func TestRetryOfAnInterruptedInputTakesNoLineOfAnotherInput(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -33,7 +33,7 @@ type inputRecord struct {
 	File          fileVersion `json:"file,omitzero"`
 	// StopID is the chain ID of the ambiguous line, if State is runStopped.
 	StopID []byte `json:"stop_id,omitempty"`
-	// IsReadToEnd reports that the latest run queued all of the input before it failed, so that a retry has no further line.
+	// IsReadToEnd reports that the latest run queued all of the input before it failed, so that a run without input can finish it.
 	IsReadToEnd bool `json:"is_read_to_end,omitempty"`
 	// MayBeEdited reports that a line was refused, or that the user has called another version a repeat.
 	MayBeEdited bool `json:"may_be_edited,omitempty"`

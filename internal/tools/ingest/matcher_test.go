@@ -56,6 +56,7 @@ func TestLogHasEachIntendedEventOnce(t *testing.T) {
 			if len(input) == 0 || random.IntN(3) != 0 {
 				truth, input = AssumeNew, nil
 			}
+			sentCount := len(input)
 			for range 1 + random.IntN(2) {
 				line := "scan" + string(rune('a'+random.IntN(2)))
 				if truth == AssumeRepeat {
@@ -68,6 +69,10 @@ func TestLogHasEachIntendedEventOnce(t *testing.T) {
 			result := f.appendLines(logClient, AssumeNothing, strings.Join(input, " "))
 			if result.isAmbiguous() {
 				result = f.appendLines(logClient, truth, strings.Join(input, " "))
+			}
+			// A repeat that fits two earlier inputs stops again, at a line that it has sent before.
+			for stopCount := 0; result.isAmbiguous() && len(result.results) <= sentCount && stopCount < sentCount; stopCount++ {
+				result = f.appendLines(logClient, AssumeRepeat, strings.Join(input, " "))
 			}
 			if result.hasFailure {
 				f.appendLines(f.writer, AssumeRepeat, []string{"", strings.Join(input, " ")}[random.IntN(2)])
