@@ -14,7 +14,7 @@ import (
 )
 
 func TestFollowedShardIsAddedOnceItsCacheCanBeCreatedAndKeepsItsRows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
 		const followedShard = "nl/ams"
 		cluster, options := fakecluster.StartInVirtualTime(t, 3), newSharedOptions(t)
 		log := cluster.CreateShard(followedShard)
