@@ -18,15 +18,16 @@ import (
 
 // storeRestoreFlags are those of restore --from-store.
 type storeRestoreFlags struct {
-	storeURL, topologyPath, directory, trustPath string
-	rootKeyPaths                                 []string
-	acceptedPositions                            map[string]int64
+	storeURL, secondStoreURL, topologyPath, directory, trustPath string
+	rootKeyPaths                                                 []string
+	acceptedPositions                                            map[string]int64
 }
 
 func (f *storeRestoreFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.storeURL, "from-store", "", "restore from the object store at `URL`, without a backup")
 	flags.StringVar(&f.topologyPath, "topology", "", "with --from-store, replace all nodes by those in `FILE`, with new keys")
+	flags.StringVar(&f.secondStoreURL, "second-store", "", "with --topology, the `URL` of the country's second object store")
 	flags.StringVar(&f.directory, "directory", "", "output `DIRECTORY` for the nodes of --topology")
 	flags.StringVar(&f.trustPath, "trust", "", "trust `FILE` for --topology")
 	flags.StringArrayVar(&f.rootKeyPaths, "root-key-file", nil, "`FILE` with a root key for --topology; repeat it up to the threshold")
@@ -39,6 +40,8 @@ func (f *storeRestoreFlags) checkArguments(command *cobra.Command, arguments []s
 	switch {
 	case f.storeURL == "" && (f.topologyPath != "" || len(f.acceptedPositions) > 0):
 		return newUsageError("--topology and --accept-loss-after need --from-store")
+	case f.secondStoreURL != "" && f.topologyPath == "":
+		return newUsageError("--second-store needs --topology; any other restore uses second_object_store of node.json")
 	case f.storeURL == "":
 		return cobra.ExactArgs(2)(command, arguments)
 	case len(arguments) > 0:
@@ -59,7 +62,7 @@ func (f *storeRestoreFlags) loadNewNodes() (nodes restore.NewNodes, err error) {
 }
 
 func (app *application) runStoreRestore(ctx context.Context, flags *storeRestoreFlags) error {
-	options := restore.Options{StoreURL: flags.storeURL, AcceptedPositions: map[entry.ShardName]*uint64{}, Logger: app.newLevelLogger(slog.LevelWarn)}
+	options := restore.Options{StoreURL: flags.storeURL, SecondStoreURL: flags.secondStoreURL, AcceptedPositions: map[entry.ShardName]*uint64{}, Logger: app.newLevelLogger(slog.LevelWarn)}
 	for shard, position := range flags.acceptedPositions {
 		if position < 0 {
 			return newUsageError("--accept-loss-after %s=%d must name a position of at least 0", shard, position)

@@ -70,6 +70,7 @@ func TestTwoStoresRepairEachOtherAndEitherRestoresTheCountry(t *testing.T) {
 
 	waitUntilArchived(t, cluster, shard, "nl/_registry")
 	stopAndConfigure(func(config *node.Config) { config.SecondObjectStore = "" })
+	testutil.RequireNoError(t, os.Remove(filepath.Join(strings.TrimPrefix(getStoreURL(cluster), "file://"), "owners", "registry", "second-store")))
 	for _, process := range cluster.Nodes {
 		testutil.RequireNoError(t, process.Wipe())
 		harness.Run(t, "", "restore", "--from-store", getStoreURL(cluster), "--config", getConfigPath(process)).RequireExitCode(t, 0)

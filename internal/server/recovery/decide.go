@@ -193,10 +193,10 @@ func (d *decision) checkWithPeers(plan *Plan) error {
 	return d.Survey.CheckUnappliedEntries()
 }
 
-// checkObjectStore returns lossErr, extended by what the object store may hold beyond plan. Heads accept only the loss of
+// checkObjectStore returns lossErr, extended by what the object store may hold beyond plan. Heads and lost nodes accept only the loss of
 // records that no longer exist, so they do not suffice then.
 func (d *decision) checkObjectStore(plan *Plan, lossErr error) error {
-	if plan.StoreErr == nil || d.request.AcceptsLossAfter(plan.Position) || lossErr == nil && !d.request.AcceptsLossAfterHeads {
+	if plan.StoreErr == nil || d.request.AcceptsLossAfter(plan.Position) || lossErr == nil && !d.request.AcceptsLossAfterHeads && len(d.request.LostNodes) == 0 {
 		return lossErr
 	}
 	problem := fmt.Sprintf("the object store may hold receipts after position %d that node %s cannot use: %v; first repair the store, "+

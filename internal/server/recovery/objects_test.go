@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
@@ -125,6 +126,7 @@ func TestHeadDoesNotAcceptTheLossOfUnusableObjects(t *testing.T) {
 			testutil.RequireNoError(t, test.damage(t, bucket))
 			n := startRestoredNode(t, history, 5, bucket)
 			n.requireRefusal(giveHead(history, 5), fmt.Sprintf("the object store may hold receipts after position %d ", test.position))
+			n.requireRefusal(replica.RecoveryRequest{LostNodes: []replica.NodeID{2}}, "the object store may hold receipts")
 			n.requireRecovery(acceptLossAfter(test.position), history, test.position)
 			n.requireRecords(test.position)
 		})

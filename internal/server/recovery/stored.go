@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,9 @@ import (
 )
 
 const maxReadAttemptCount = 8
+
+var errSecondStoreUnread = errors.New("the country has a second object store, which may be ahead of this one; set second_object_store in node.json, or give it as --second-store with --topology. " +
+	"If that store is lost or empty, delete the object owners/registry/second-store from this one")
 
 // storedHistories is what the object store alone holds of a shard.
 type storedHistories struct {
@@ -35,6 +39,13 @@ func (s *StoreContent) readOwner(ctx context.Context, bucket objectstore.Bucket,
 	owner, err := storage.ReadShardOwner(ctx, bucket, state, name)
 	if s.addFailure(err); err == nil && owner.ShardID != (entry.Hash{}) {
 		s.OwnerEpoch = &owner.Epoch
+	}
+	// Each of two stores has its own tail, and this one may have been down.
+	if err == nil && !objectstore.IsMirror(bucket) {
+		ownership, err := storage.ReadStoreOwnership(ctx, bucket)
+		if s.addFailure(err); ownership.HasSecondStore {
+			s.addFailure(errSecondStoreUnread)
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func CreateNodes(ctx context.Context, options Options, nodes NewNodes) (_ []Resu
 		files := provision.NodeFiles{
 			Spec: nodes.Topology.Nodes[i], Signer: entry.GenerateSigner(), CA: r.ca, RegistryGenesis: s.registry.Batches[0].GetRecords()[0].Data,
 			ConfigureNode: func(config *node.Config) {
-				config.ObjectStore, config.TrustedReplicaSets = options.StoreURL, nodes.Trust.ReplicaSets
+				config.ObjectStore, config.SecondObjectStore, config.TrustedReplicaSets = options.StoreURL, options.SecondStoreURL, nodes.Trust.ReplicaSets
 			},
 		}
 		directory := provision.GetNodeDirectory(nodes.Directory, country, files.Spec.Name)

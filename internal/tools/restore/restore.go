@@ -26,7 +26,8 @@ const shardConcurrency = 16
 
 // Options are common to both kinds of restore.
 type Options struct {
-	StoreURL string
+	// SecondStoreURL may be empty.
+	StoreURL, SecondStoreURL string
 	// AcceptedPositions maps a shard to the position after which it may lose records that are in unusable objects.
 	AcceptedPositions map[entry.ShardName]*uint64
 	Logger            *slog.Logger
@@ -53,6 +54,16 @@ func openSource(ctx context.Context, options Options, country string, registryID
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "--from-store: %v", err)
 	}
+	if options.SecondStoreURL != "" {
+		if objectstore.IsReadOnly(options.SecondStoreURL) != objectstore.IsReadOnly(options.StoreURL) {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "either both object stores or neither must have access=read-only")
+		}
+		second, err := objectstore.Open(options.SecondStoreURL)
+		if err != nil {
+			return nil, entry.Errorf(entry.CodeInvalidArgument, "the second object store: %v", err)
+		}
+		bucket = objectstore.NewMirror(bucket, second)
+	}
 	s, name := &source{Options: options, bucket: objectstore.RefuseWrites(bucket)}, entry.GetRegistryName(country)
 	if s.registry, err = recovery.ReadStoredRegistry(ctx, archive.Location{Bucket: s.bucket, Shard: name, ShardID: registryID}, trustedSets, options.AcceptedPositions[name]); err != nil {
 		return nil, err
@@ -67,11 +78,12 @@ func openSource(ctx context.Context, options Options, country string, registryID
 
 func (s *source) getState() *registry.State { return s.registry.State.GetRegistry() }
 
-// FillNode restores every replica of a node that has kept its key and configuration.
+// FillNode restores every replica of a node that has kept its key and configuration, from both stores of that configuration.
 func FillNode(ctx context.Context, options Options, config node.Config) ([]Result, error) {
 	if config.ObjectStore != options.StoreURL {
 		return nil, entry.Errorf(entry.CodeInvalidConfiguration, "object_store of node %s differs from --from-store; the node reads its history from that store, so set both to the same URL", config.Name)
 	}
+	options.SecondStoreURL = config.SecondObjectStore
 	country, registryID, err := node.ReadRegistryID(config)
 	if err != nil {
 		return nil, err

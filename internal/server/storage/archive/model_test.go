@@ -260,11 +260,21 @@ func (c *modelCountry) settle() {
 	c.t.Fatalf("the status stays %+v and %+v, with error %v", c.replica.archiver.GetStatus(), c.replica.tails.ListStatuses(), err)
 }
 
+// soleStore is a store whose operator has declared the other one lost.
+type soleStore struct{ objectstore.Bucket }
+
+func (s soleStore) List(ctx context.Context, prefix string) ([]objectstore.Object, error) {
+	objects, err := s.Bucket.List(ctx, prefix)
+	return slices.DeleteFunc(objects, func(object objectstore.Object) bool {
+		return object.Name == objectstore.GetSecondStoreMarker("registry")
+	}), err
+}
+
 // requireRestore restores the shard from each store alone, and compares every record.
 func (c *modelCountry) requireRestore() {
 	r, ctx := c.replica, c.t.Context()
 	for index, store := range c.stores {
-		target := c.openShard(r.log, objectstore.RefuseWrites(store.Bucket), 1)
+		target := c.openShard(r.log, objectstore.RefuseWrites(soleStore{store.Bucket}), 1)
 		history, err := recovery.FindStoredHistory(ctx, r.claimant.Registry, r.log.Name, target, nil)
 		if err != nil || history.ChainHash != r.log.GetChainHash(r.GetPosition()) {
 			c.t.Fatalf("the status passes at position %d, but store %d does not restore it: %v", r.GetPosition(), index, err)
