@@ -1,0 +1,76 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+// getCommandError returns nil if the command has succeeded.
+func getCommandError(result harness.Result) error {
+	if result.ExitCode == 0 {
+		return nil
+	}
+	return errors.New(result.Stdout + result.Stderr)
+}
+
+func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixture(t)
+	f.MustRun(`{"key":"abandoned","type":"scanned"}`, "append", "nl/rtm")
+	var uncommittedKey string
+	attemptCount := 0
+	// The leader can resign before the event arrives.
+	harness.WaitUntil(t, "the leader has an uncommitted event", func() bool {
+		if attemptCount++; attemptCount > 1 {
+			f.MustStart(f.current)
+		}
+		appendForReceipts(t, f.Cluster, 1)
+		if f.MustFindLeader("nl/rtm") == f.current {
+			f.outgoing, f.current = f.current, f.outgoing
+		}
+		uncommittedKey = fmt.Sprint("uncommitted-", attemptCount)
+		writer := f.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
+		defer writer.Close()
+		testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("scanned", []byte("first"), nil)))
+		f.current.Kill()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := writer.Append(ctx, entry.NewEvent("scanned", []byte(uncommittedKey), nil))
+		return err != nil && hasFileWithText(t, filepath.Join(f.outgoing.DataDirectory, "wal"), uncommittedKey)
+	})
+	f.outgoing.Kill()
+	wipeNodes(t, f.current, f.lagging)
+	restoreOnNode(f.Cluster, f.current, f.backupDirectory)
+	f.MustStart(f.current, f.lagging)
+	harness.WaitUntil(t, "recover succeeds", func() bool {
+		return f.Run("", "recover", "nl/rtm", "--head", f.headDirectory, "--lost-node", f.outgoing.Name).ExitCode == 0
+	})
+	f.MustRun("", "shard", "move", "nl/rtm", "--from", f.outgoing.Name, "--to", f.incoming.Name)
+	f.waitForFullReplication(t)
+	testutil.ExpectFailure(t, "0 events matched in nl/rtm", getCommandError(f.Run("", "erase", "nl/rtm", "--key", "abandoned")))
+
+	f.MustRun(fmt.Sprintf(`{"key":%q,"type":"scanned"}`, uncommittedKey), "append", "nl/rtm")
+	f.MustRun("", "erase", "nl/rtm", "--key", uncommittedKey)
+	f.MustStart(f.outgoing)
+	const expectedFailure = "has an uncommitted event of an erased key"
+	endpoint := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
+	var err error
+	// Other errors pass once the node has its registry and its peers.
+	harness.WaitUntil(t, "the former replica has a final answer to Compact", func() bool {
+		_, err = transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
+		return err == nil || strings.Contains(err.Error(), expectedFailure)
+	})
+	testutil.ExpectFailure(t, expectedFailure, err)
+}
