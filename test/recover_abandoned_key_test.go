@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
@@ -41,14 +40,14 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 			f.outgoing, f.current = f.current, f.outgoing
 		}
 		uncommittedKey = fmt.Sprint("uncommitted-", attemptCount)
-		writer := f.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
-		defer writer.Close()
-		testutil.Must(writer.Append(harness.NewContext(t), entry.NewEvent("scanned", []byte("first"), nil)))
+		request := &api.AppendRequest{Shard: "nl/rtm", Entries: [][]byte{f.SignVerbatim("nl/rtm", entry.NewEvent("scanned", []byte(uncommittedKey), nil))}}
+		leader := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
 		f.current.Kill()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		_, err := writer.Append(ctx, entry.NewEvent("scanned", []byte(uncommittedKey), nil))
-		return err != nil && hasFileWithText(t, filepath.Join(f.outgoing.DataDirectory, "wal"), uncommittedKey)
+		// A Writer could be connected to the killed follower. Without a majority, no result is a receipt.
+		_, _ = transport.Call(ctx, transport.NewAppendClient(leader.HTTPClient, leader.URL).Append, request)
+		return hasFileWithText(t, filepath.Join(f.outgoing.DataDirectory, "wal"), uncommittedKey)
 	})
 	f.outgoing.Kill()
 	wipeNodes(t, f.current, f.lagging)
