@@ -264,6 +264,8 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 	sum := countryPosition + cluster.AppendVerbatim("nl/ams", entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))
 	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", release.Key, countryPosition)
 	testutil.RequireNoError(t, err)
+	// Level 1 admits no condition on a GS1 identifier.
+	cluster.MustRun("", "upgrade", "finalize", "nl")
 	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {
 		_, err := writer.AppendIf(ctx, lastPosition, release)
 		if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != sum {
