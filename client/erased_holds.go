@@ -182,37 +182,44 @@ func (h *holdCheck) findCoveredShards(ctx context.Context) error {
 	return nil
 }
 
-// listOpenHolds returns the changed holds of the keys of targets, without those that another row has released.
+// listOpenHolds returns the changed holds of the keys of targets, without those that another row has released in each query that changes.
 // A hold whose release cannot be searched counts as open.
 func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.ErasureComparison, targets []shardTarget, positions map[entry.ShardName]uint64) (holds []ErasedHold) {
-	bounds := map[entry.ShardName]Query{}
-	for _, shard := range h.coveredShards {
-		bounds[shard] = Query{To: positions[shard]}
+	type resolution struct {
+		owner        *rules.History
+		name         string
+		position     uint64
+		queriedShard entry.ShardName
 	}
-	type opening struct {
-		owner    *rules.History
-		name     string
-		position uint64
+	// isUnreleased caches the results of isOpenInQuery, since the contents of a container share its holds.
+	isUnreleased, isCompared := map[resolution]bool{}, map[string]bool{}
+	isOpenInQuery := func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
+		id := resolution{change.Owner, change.Hold.Name, change.Hold.Position, queriedShard}
+		if _, isResolved := isUnreleased[id]; !isResolved && change.Hold.Key != "" {
+			bounds := map[entry.ShardName]Query{}
+			for _, shard := range h.coveredShards {
+				if queriedShard == "" || shard == queriedShard || shard == h.predecessors[queriedShard] {
+					bounds[shard] = Query{To: positions[shard]}
+				}
+			}
+			_, hasNoRelease, err := h.client.ResolveHold(ctx, bounds, change.Hold, false)
+			isUnreleased[id] = hasNoRelease || err != nil
+		}
+		return change.Hold.Key == "" || isUnreleased[id]
 	}
-	isOpen, isCompared := map[opening]bool{}, map[string]bool{}
+	isOpen := func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
+		return slices.ContainsFunc(h.listReleaseQueries(queriedShard), func(shard entry.ShardName) bool { return isOpenInQuery(change, shard) })
+	}
 	for _, target := range targets {
 		row := h.getRow(target)
 		var changes []rules.ChangedHold
 		if row.link == "" {
-			changes = (&rules.ErasureComparison{Histories: map[string][]*rules.History{"": {&row.History}}}).ListChangedHolds("")
+			changes = (&rules.ErasureComparison{Histories: map[string][]*rules.History{"": {&row.History}}}).ListChangedHolds("", isOpen)
 		} else if !isCompared[row.link] {
-			changes, isCompared[row.link] = comparison.ListChangedHolds(row.link), true
+			changes, isCompared[row.link] = comparison.ListChangedHolds(row.link, isOpen), true
 		}
 		for _, change := range changes {
-			hold, id := change.Hold, opening{change.Owner, change.Hold.Name, change.Hold.Position}
-			// The contents of a container share its holds.
-			if _, isResolved := isOpen[id]; !isResolved && hold.Key != "" {
-				_, isUnreleased, err := h.client.ResolveHold(ctx, bounds, hold, false)
-				isOpen[id] = isUnreleased || err != nil
-			}
-			if hold.Key != "" && !isOpen[id] {
-				continue
-			}
+			hold := change.Hold
 			erased := ErasedHold{
 				Target: target.Target, TargetShard: target.shard, Name: hold.Name, IsAdded: change.IsAdded, isOfContents: change.IsOfContents,
 				IsInherited: change.IsOfContents || epcis.NormalizeIdentifier(hold.Key) != row.link,
@@ -225,6 +232,16 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 		}
 	}
 	return holds
+}
+
+// listReleaseQueries returns the shards whose queries must all have the release of a hold that a query of queriedShard shows.
+// A country's shard gets no release once its ports are open, so those stand for it if the erasure names them all.
+func (h *holdCheck) listReleaseQueries(queriedShard entry.ShardName) []entry.ShardName {
+	ports := slices.DeleteFunc(slices.Sorted(maps.Keys(h.predecessors)), func(port entry.ShardName) bool { return h.predecessors[port] != queriedShard })
+	if len(ports) == 0 || slices.ContainsFunc(ports, func(port entry.ShardName) bool { return !slices.Contains(h.namedShards, port) }) {
+		return []entry.ShardName{queriedShard}
+	}
+	return ports
 }
 
 // cancelTarget removes target from the erasure. h may be nil.

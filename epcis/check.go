@@ -1,6 +1,7 @@
 package epcis
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"regexp"
@@ -25,13 +26,29 @@ func CheckEvents(events ...entry.Event) error {
 	return nil
 }
 
-// misplacedQualifierPattern matches a Digital Link with a qualifier before its key, or with a serial number in its query.
-var misplacedQualifierPattern = regexp.MustCompile(`^[^?#]*/(?:(?:21|235|10|ser|lot)/[^/?#]+(?:/(?:\d+|cpv|lot|ser)/[^/?#]+)*/(?:01|gtin|8006|itip)|(?:254|glnx)/[^/?#]+/(?:414|gln)|(?:8011|cpsn)/[^/?#]+/(?:8010|cpid))/\d{4}|^[^#]*[?&](?:21|ser)=`)
+// misplacedQualifierPatterns match a Digital Link that has the qualifier before its key or in its query.
+var misplacedQualifierPatterns = map[string]*regexp.Regexp{
+	"21": compileMisplacedPattern("21|ser"), "235": compileMisplacedPattern("235"), "10": compileMisplacedPattern("10|lot"),
+	"254": compileMisplacedPattern("254|glnx"), "8011": compileMisplacedPattern("8011|cpsn"),
+}
 
-// CheckKey fails if NormalizeKey would drop a qualifier that is out of place, and so merge distinct objects.
+func compileMisplacedPattern(names string) *regexp.Regexp {
+	return regexp.MustCompile(fmt.Sprintf(`^(?i:https?):[^?#]*(?:/(?:%s)/[^/?#]+(?:/(?:\d+|cpv|lot|ser)/[^/?#]+)*/(?:01|gtin|8006|itip|414|gln|8010|cpid)/\d{4}|\?(?:[^#]*[&;])?(?:%[1]s)=[^&;#])`, names))
+}
+
+// CheckKey fails if NormalizeKey would drop a qualifier that is out of place and more specific than any that it keeps, and so merge distinct objects.
 func CheckKey(key []byte) error {
-	if canonical := NormalizeKey(key); string(canonical) != string(key) && !strings.Contains(string(canonical), "/21/") && misplacedQualifierPattern.Match(key) {
-		return fmt.Errorf("the Digital Link %.200q has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL", key)
+	canonical := NormalizeKey(key)
+	if bytes.Equal(canonical, key) {
+		return nil
+	}
+	segments := strings.Split(strings.TrimPrefix(string(canonical), digitalLinkPrefix), "/")
+	for _, qualifier := range primaryKeys[segments[0]].qualifiers {
+		if len(segments) > 2 && segments[2] == qualifier {
+			break
+		} else if misplacedQualifierPatterns[qualifier].Match(key) {
+			return fmt.Errorf("the Digital Link %.200q has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL", key)
+		}
 	}
 	return nil
 }
@@ -63,7 +80,9 @@ func checkPayload(logType string, payload []byte) error {
 		return nil
 	}
 	event := mapMembers(object)
-	if event["holder"].Type == gjson.Number {
+	if event["errorDeclaration"].IsObject() && isDeclaration(payload) {
+		return nil
+	} else if event["holder"].Type == gjson.Number {
 		return newMemberError("holder", event["holder"], "a string")
 	}
 	holder := jsonscan.GetString(event["holder"])
@@ -85,6 +104,12 @@ func checkPayload(logType string, payload []byte) error {
 		}
 	}
 	return nil
+}
+
+// isDeclaration reports whether the rules read payload as an error declaration. That must repeat the members of a stored event, valid or not.
+func isDeclaration(payload []byte) bool {
+	facts, _ := ParseFacts(nil, payload)
+	return facts.IsErrorDeclaration
 }
 
 func checkIdentifier(name string, value gjson.Result) error {

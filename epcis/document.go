@@ -61,11 +61,33 @@ type LogEvent struct {
 type Document struct {
 	context json.RawMessage
 	events  []json.RawMessage
+	// checkErrs has the result of GetCheckError for each event up to the last that fails the check.
+	checkErrs []error
 }
 
 // ReadDocument reads and validates an EPCISDocument or an EPCISQueryDocument in UTF-8 JSON. An
 // error names the line or the event that is invalid.
 func ReadDocument(reader io.Reader) (*Document, error) {
+	document, err := ReadUncheckedDocument(reader)
+	if err == nil {
+		err = document.GetCheckError(0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return document, nil
+}
+
+// GetCheckError returns why the custody rules would misread the first such event from index on, or nil if there is none.
+func (document *Document) GetCheckError(index int) error {
+	if index >= len(document.checkErrs) {
+		return nil
+	}
+	return document.checkErrs[index]
+}
+
+// ReadUncheckedDocument is ReadDocument that leaves the checks of CheckEvents to GetCheckError, for a document that may be saved already.
+func ReadUncheckedDocument(reader io.Reader) (*Document, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, textinput.NewDecoder()), MaxDocumentBytes+1))
 	if err != nil {
 		return nil, err
@@ -78,30 +100,41 @@ func ReadDocument(reader io.Reader) (*Document, error) {
 		return nil, err
 	}
 	for index := range document.events {
-		if err := document.validateEvent(index); err != nil {
+		fields, err := document.validateEvent(index)
+		if err != nil {
 			return nil, fmt.Errorf("event %d of eventList: %w", index+1, err)
+		} else if err := checkDocumentEvent(fields, document.events[index]); err != nil {
+			err = fmt.Errorf("event %d of eventList: %w", index+1, err)
+			document.checkErrs = append(document.checkErrs, slices.Repeat([]error{err}, index+1-len(document.checkErrs))...)
 		}
 	}
 	return document, nil
 }
 
-// validateEvent fails unless the event at index parses, and each of its log events fits in an entry.
-func (document *Document) validateEvent(index int) error {
-	fields, _, err := parseEvent(document.events[index])
-	if err := cmp.Or(err, checkPayload("", document.events[index])); err != nil {
-		return err
-	}
+// checkDocumentEvent is CheckEvents for an EPCIS event with the keys that it names.
+func checkDocumentEvent(fields *eventFields, event json.RawMessage) error {
+	err := checkPayload("", event)
 	for _, subject := range fields.listSubjects() {
-		if err := CheckKey([]byte(subject.identifier)); err != nil {
-			return err
-		}
+		err = cmp.Or(err, CheckKey([]byte(subject.identifier)))
+	}
+	if err != nil && isDeclaration(event) {
+		return nil
+	}
+	return err
+}
+
+// validateEvent fails unless the event at index parses, and each of its log events fits in an entry.
+func (document *Document) validateEvent(index int) (*eventFields, error) {
+	fields, _, err := parseEvent(document.events[index])
+	if err != nil {
+		return nil, err
 	}
 	for event := range document.MapEvent(index) {
 		if err := event.checkLimits(); err != nil {
-			return fmt.Errorf("key %.80q: %w", event.Key, err)
+			return nil, fmt.Errorf("key %.80q: %w", event.Key, err)
 		}
 	}
-	return nil
+	return fields, nil
 }
 
 func (event *LogEvent) checkLimits() error {

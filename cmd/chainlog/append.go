@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"iter"
+	"os"
 	"os/signal"
 	"slices"
 	"syscall"
@@ -114,7 +116,11 @@ func (app *application) runAppend(ctx context.Context, shard entry.ShardName, so
 		if _, err := reader.Peek(1); errors.Is(err, io.EOF) && options.outboxDirectory != "" {
 			break
 		}
-		document, err := epcis.ReadDocument(reader)
+		readDocument := epcis.ReadDocument
+		if _, err := os.Stat(client.GetOutboxPath(options.outboxDirectory, shard)); options.outboxDirectory != "" && err == nil {
+			readDocument = epcis.ReadUncheckedDocument
+		}
+		document, err := readDocument(reader)
 		if err != nil {
 			return newUsageError("%v; nothing was saved", err)
 		}
@@ -191,7 +197,7 @@ func streamEntries(ctx context.Context, logClient *client.Client, inputs iter.Se
 				input.Err = newUsageError(`"id" needs --outbox-directory, without which it cannot prevent a duplicate`)
 			}
 			callback := pending.complete
-			if input.Err == nil {
+			if input.Err = cmp.Or(input.Err, input.CheckErr); input.Err == nil {
 				report.keys.normalizeKeys(input.Events)
 				if callback = window.AdmitEntry(input.Events, receipts.wrapCallback(pending)); input.IfLastPosition == nil {
 					input.Err = writer.AppendAsync(sendCtx, input.Events, callback)

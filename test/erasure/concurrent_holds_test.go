@@ -137,6 +137,13 @@ func TestErasureOfAKeyWhoseContainerHasAnEventAfterEveryCheckEnds(t *testing.T) 
 	testutil.ExpectFailure(t, "after the check for holds", result.Err)
 }
 
+func TestErasureOfAContainerWithAnEventAfterEveryCheckEnds(t *testing.T) {
+	t.Parallel()
+	result := eraseWithEvents(t, func(int) entry.Event { return newPackingEvent("box", "item", "box") })
+	// No key has a hold, so the erasure should be saved.
+	testutil.ExpectFailure(t, "after the check for holds", result.Err)
+}
+
 func TestUnpackedKeyWithAnEventAfterEveryCheckIsErasedUnlessItIsHeld(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.Context()

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -21,8 +22,9 @@ import (
 )
 
 const (
-	countryShard entry.ShardName = "nl"
-	portShard    entry.ShardName = "nl/rtm"
+	countryShard    entry.ShardName = "nl"
+	portShard       entry.ShardName = "nl/rtm"
+	secondPortShard entry.ShardName = "nl/ams"
 )
 
 var holdTypes = []string{"customs_hold.vet", "customs_hold.police"}
@@ -37,6 +39,14 @@ type holdScenario struct {
 	events   []client.EventReference
 	// steps describes the history for a failure.
 	steps []string
+}
+
+func newHoldScenario(t *testing.T, seed uint64, index int) *holdScenario {
+	s := &holdScenario{t: t, random: rand.New(rand.NewPCG(seed, uint64(index)))}
+	for _, name := range []string{"container", "pallet", "item"} {
+		s.keys = append(s.keys, fmt.Sprintf("urn:%s:%d", name, index))
+	}
+	return s
 }
 
 func chooseElement[T any](random *rand.Rand, elements ...T) T {
@@ -121,7 +131,8 @@ func (s *holdScenario) drawRequest(shards []entry.ShardName) (request client.Era
 }
 
 // listHolds returns the type of each hold that get shows for a key in a shard, by a description of the three.
-func (s *holdScenario) listHolds(v *view.View, shards []entry.ShardName) map[string]string {
+// If namedShards has all shards, the ports' releases also count for the country's shard.
+func (s *holdScenario) listHolds(v *view.View, shards, namedShards []entry.ShardName) map[string]string {
 	ctx, holds := s.t.Context(), map[string]string{}
 	bounds := map[entry.ShardName]client.Query{}
 	for _, shard := range shards {
@@ -133,8 +144,12 @@ func (s *holdScenario) listHolds(v *view.View, shards []entry.ShardName) map[str
 			shipment, _, err := custody.GetShipment(ctx, v, shard, key, 0)
 			testutil.RequireNoError(s.t, err)
 			for index := 0; shipment != nil && index < len(shipment.Holds); index++ {
-				// A query of only the country's shard does not see a release in the port.
-				hold, isOpen, err := custody.ResolveHold(ctx, v.GetClient(), bounds, shipment.Holds[index])
+				// A query applies only the releases of its shard and of that shard's predecessor.
+				queried := map[entry.ShardName]client.Query{shard: bounds[shard], countryShard: bounds[countryShard]}
+				if shard == countryShard && len(namedShards) == len(shards) {
+					queried = bounds
+				}
+				hold, isOpen, err := custody.ResolveHold(ctx, v.GetClient(), queried, shipment.Holds[index])
 				if testutil.RequireNoError(s.t, err); isOpen {
 					holds[fmt.Sprintf("%s in %s has the hold at %d of %s", key, shard, hold.Position, hold.Shard)] = "customs_hold." + hold.Name
 				}
@@ -149,7 +164,8 @@ type erasureCounts map[[2]bool]int
 
 // eraseRandomTargets saves a random erasure, also if the check refuses it.
 func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName, counts erasureCounts) {
-	ctx, request, before := s.t.Context(), s.drawRequest(shards), s.listHolds(v, shards)
+	ctx, request := s.t.Context(), s.drawRequest(shards)
+	before := s.listHolds(v, shards, request.Shards)
 	plans, refusal := v.GetClient().PlanErasureRequest(ctx, request)
 	if refusal != nil {
 		testutil.RequireCode(s.t, refusal, entry.CodeUnsafeChange)
@@ -164,7 +180,7 @@ func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName
 			}
 		}
 	}
-	after := s.listHolds(v, shards)
+	after := s.listHolds(v, shards, request.Shards)
 	for _, holds := range []map[string]string{before, after} {
 		maps.DeleteFunc(holds, func(_, eventType string) bool { return slices.Contains(request.RemovableHolds, eventType) })
 	}
@@ -180,15 +196,12 @@ func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
 	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1}), t.Context()
 	scenarios, counts := make([]*holdScenario, scenarioCount), erasureCounts{}
 	for index := range scenarios {
-		scenarios[index] = &holdScenario{t: t, random: rand.New(rand.NewPCG(seed, uint64(index)))}
-		for _, name := range []string{"container", "pallet", "item"} {
-			scenarios[index].keys = append(scenarios[index].keys, fmt.Sprintf("urn:%s:%d", name, index))
-		}
+		scenarios[index] = newHoldScenario(t, seed, index)
 	}
 	var shards []entry.ShardName
-	for _, shard := range []entry.ShardName{countryShard, portShard} {
-		if shards = append(shards, shard); shard == portShard {
-			cluster.MustRun("", "shard", "create", string(portShard))
+	for _, shard := range []entry.ShardName{countryShard, portShard, secondPortShard} {
+		if shards = append(shards, shard); shard != countryShard {
+			cluster.MustRun("", "shard", "create", string(shard))
 			testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
 		}
 		v := testutil.Must(view.Open(ctx, cluster.Client, custody.NewDefinition(), shards, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: 5 * time.Minute}))
@@ -197,7 +210,7 @@ func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
 		t.Cleanup(writer.Close)
 		for _, s := range scenarios {
 			s.appendEvents(writer, shard, 1+s.random.IntN(7))
-			for range chooseElement(s.random, map[entry.ShardName][]int{countryShard: {0, 0, 1}, portShard: {3}}[shard]...) {
+			for range chooseElement(s.random, map[entry.ShardName][]int{countryShard: {0, 0, 1}, portShard: {3}, secondPortShard: {1}}[shard]...) {
 				s.eraseRandomTargets(v, shards, counts)
 				s.appendEvents(writer, shard, s.random.IntN(3))
 			}
@@ -208,5 +221,42 @@ func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
 	t.Logf("%d accepted, %d refusals that kept a hold, %d others", acceptedCount, neededCount, needlessCount)
 	if acceptedCount < scenarioCount || neededCount < scenarioCount/4 || needlessCount > neededCount/2 {
 		t.Errorf("%d erasures were accepted, and %d of %d refused ones changed a hold", acceptedCount, neededCount, neededCount+needlessCount)
+	}
+}
+
+func TestNoLaterHoldOfAnErasedBusyKeyReachesItsFormerContents(t *testing.T) {
+	t.Parallel()
+	const seed, scenarioCount, laterHold = 1, 12, "customs_hold.later"
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1}), t.Context()
+	shards := []entry.ShardName{countryShard}
+	v := testutil.Must(view.Open(ctx, cluster.Client, custody.NewDefinition(), shards, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: 5 * time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	writer := cluster.Client.NewWriter(countryShard, client.WriterOptions{})
+	t.Cleanup(writer.Close)
+	savedCount := 0
+	for index := range scenarioCount {
+		s := newHoldScenario(t, seed, index)
+		s.appendEvents(writer, countryShard, 2+s.random.IntN(5))
+		key := s.keys[index%len(s.keys)]
+		planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
+			tombstones, planErr := cluster.Client.PlanErasureWithHolds(ctx, countryShard, holdTypes, []byte(key))
+			// An event that may affect holds makes the next attempt call this function again.
+			_, err := writer.Append(ctx, entry.Event{Type: "customs_hold.busy", Key: []byte(key)}, entry.Event{Type: "customs_release.busy", Key: []byte(key)})
+			return tombstones, errors.Join(planErr, err)
+		}
+		if result := cluster.Client.AppendTombstones(ctx, countryShard, testutil.Must(planAndAppend(nil)), planAndAppend)[0]; result.Outcome != client.Saved {
+			testutil.RequireCode(t, result.Err, entry.CodeConditionFailed)
+			continue
+		}
+		savedCount++
+		testutil.Must(writer.Append(ctx, entry.Event{Type: laterHold, Key: []byte(key)}))
+		for description, eventType := range s.listHolds(v, shards, shards) {
+			if eventType == laterHold && !strings.HasPrefix(description, key+" ") {
+				t.Errorf("%s, which follows the erasure of %s, after\n%s", description, key, strings.Join(s.steps, "\n"))
+			}
+		}
+	}
+	if savedCount == 0 {
+		t.Error("no erasure was saved")
 	}
 }

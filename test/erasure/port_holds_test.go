@@ -57,6 +57,22 @@ func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testin
 	}
 }
 
+func TestErasureIsRefusedForAHoldThatOnlyAnotherPortHasReleased(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun(formatEvent("box", "customs_hold.vet"), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl/ams")
+	for _, shards := range []string{"nl", "nl/*"} {
+		if result := cluster.Run("", "erase", shards, "--key", "box"); result.ExitCode != 3 || !strings.Contains(result.Stderr, "customs_hold.vet") {
+			t.Fatalf("%s: expected a refusal that names the hold: %s", shards, result)
+		}
+	}
+	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/*", "--key", "box")
+}
+
 func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

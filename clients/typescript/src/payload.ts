@@ -13,8 +13,19 @@ const HOLDER_ROLES = new Map([
 ]);
 const TERM_PREFIX_PATTERN =
   /^(?:urn:epcglobal:cbv:(?:bizstep|disp|sdt):|(?:https:\/\/ref\.gs1\.org\/cbv\/|cbv:)(?:BizStep|Disp|SDT)-)/;
-const MISPLACED_QUALIFIER_PATTERN =
-  /^[^?#]*\/(?:(?:21|235|10|ser|lot)\/[^/?#]+(?:\/(?:\d+|cpv|lot|ser)\/[^/?#]+)*\/(?:01|gtin|8006|itip)|(?:254|glnx)\/[^/?#]+\/(?:414|gln)|(?:8011|cpsn)\/[^/?#]+\/(?:8010|cpid))\/\d{4}|^[^#]*[?&](?:21|ser)=/;
+/** The qualifiers of each GS1 key, most specific first. Each has its application identifier, and then any short name. */
+const QUALIFIER_NAMES = new Map([
+  ["01", [["21", "ser"], ["235"], ["10", "lot"]]],
+  ["414", [["254", "glnx"]]],
+  [
+    "8006",
+    [
+      ["21", "ser"],
+      ["10", "lot"],
+    ],
+  ],
+  ["8010", [["8011", "cpsn"]]],
+]);
 const TIME_PATTERN =
   /^ *(\d{4})-?(\d\d)-?(\d\d)[T ]([01]\d|2[0-3]):?[0-5]\d(?::?(?:[0-5]\d|60)(?:[.,]\d+)?)? ?(?:Z|UTC|[+-](?:[01]\d|2[0-4])(?::?[0-5]\d)?) *$/i;
 
@@ -56,10 +67,21 @@ function describeMember(name: string, value: unknown, expected: string): string 
   return `${name} is ${isPresent(value) ? JSON.stringify(value).slice(0, 80) : "missing"}; expected ${expected}`;
 }
 
+function hasMisplacedQualifier(link: string, names: string): boolean {
+  const beforeKey = String.raw`/(?:${names})/[^/?#]+(?:/(?:\d+|cpv|lot|ser)/[^/?#]+)*/(?:01|gtin|8006|itip|414|gln|8010|cpid)/\d{4}`;
+  const inQuery = String.raw`\?(?:[^#]*[&;])?(?:${names})=[^&;#]`;
+  return new RegExp(`^[^?#]*(?:${beforeKey}|${inQuery})`).test(link);
+}
+
 function findKeyProblem(key: string): string | undefined {
   if (!/^https?:/i.test(key)) return undefined;
   const canonical = normalizeKey(Buffer.from(key)).toString();
-  if (canonical === key || canonical.includes("/21/") || !MISPLACED_QUALIFIER_PATTERN.test(key)) return undefined;
+  if (canonical === key) return undefined;
+  const [primary = "", , keptQualifier] = canonical.split("/").slice(3);
+  const decidingNames = QUALIFIER_NAMES.get(primary)?.find(
+    (names) => names[0] === keptQualifier || hasMisplacedQualifier(key, names.join("|")),
+  );
+  if (decidingNames === undefined || decidingNames[0] === keptQualifier) return undefined;
   return `the Digital Link ${JSON.stringify(key)} has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL`;
 }
 
@@ -114,6 +136,8 @@ function findHandOverProblem(event: Members, role: string): string | undefined {
 
 function findPayloadProblem(logType: string, event: Members): string | undefined {
   const { type, action, parentID, bizStep, errorDeclaration, eventTime } = event;
+  // An error declaration must repeat the members of a stored event, valid or not.
+  if (isObject(errorDeclaration) && getString(type) !== "" && isEventTime(getString(eventTime))) return undefined;
   if (typeof event.holder === "number") return describeMember("holder", event.holder, "a string");
   const holder = getString(event.holder);
   // EPCIS lets an observation omit its parent.

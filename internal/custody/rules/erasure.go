@@ -138,14 +138,21 @@ func (c *ErasureComparison) ListDependencies(key string) []string {
 }
 
 // ListChangedHolds returns the changes to the holds of key and of its contents, in a query of any one shard or of all. It also returns
-// the holds that are lost if only one shard saves its tombstones. It applies no release of another row.
-func (c *ErasureComparison) ListChangedHolds(key string) (changes []ChangedHold) {
+// the holds that are lost if only one shard saves its tombstones. isOpen applies the releases of other rows
+// that a query of queriedShard covers, which is empty for a query of all shards.
+func (c *ErasureComparison) ListChangedHolds(key string, isOpen func(change ChangedHold, queriedShard entry.ShardName) bool) (changes []ChangedHold) {
 	dependencies := c.ListDependencies(key)
 	if !slices.ContainsFunc(dependencies, func(key string) bool { return slices.ContainsFunc(c.Histories[key], (*History).HasOpenHold) }) {
 		return nil
 	}
 	indexes := map[holdID]int{}
-	addChange := func(change ChangedHold) {
+	addChange := func(change ChangedHold, queriedShard entry.ShardName) {
+		if queriedShard == allShards {
+			queriedShard = ""
+		}
+		if !isOpen(change, queriedShard) {
+			return
+		}
 		if index, isListed := indexes[change.getID()]; !isListed {
 			indexes[change.getID()], changes = len(changes), append(changes, change)
 		} else if !change.IsAdded && !change.IsOfContents {
@@ -158,12 +165,12 @@ func (c *ErasureComparison) ListChangedHolds(key string) (changes []ChangedHold)
 		isEarlier, isLater, changesContents := mapHoldIDs(earlierHolds), mapHoldIDs(laterHolds), c.mayChangeContents(before, after, key)
 		for _, change := range earlierHolds {
 			if change.IsOfContents = isLater[change.getID()]; !change.IsOfContents || changesContents {
-				addChange(change)
+				addChange(change, after.queriedShard)
 			}
 		}
 		for _, change := range laterHolds {
 			if change.IsAdded = true; !isEarlier[change.getID()] && after.erasedShard == allShards {
-				addChange(change)
+				addChange(change, after.queriedShard)
 			}
 		}
 	}

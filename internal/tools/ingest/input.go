@@ -29,6 +29,8 @@ type Entry struct {
 	// IfLastPosition is the entry's condition, or nil.
 	IfLastPosition *uint64
 	Err            error
+	// CheckErr is a failure of epcis.CheckEvents. It refuses the entry, unless an outbox has queued or saved that already.
+	CheckErr error
 	// sourceEvents, if set, stand for Events in the entry's outbox ID.
 	sourceEvents []entry.Event
 }
@@ -53,7 +55,7 @@ func ReadJSONLines(source io.Reader) iter.Seq[Entry] {
 			if err == nil {
 				input.ID, input.Events, input.IfLastPosition, badLineCount = event.ID, []entry.Event{event.Event}, event.IfLastPosition, 0
 				if err := epcis.CheckEvents(event.Event); err != nil {
-					input.Err = entry.Errorf(entry.CodeInvalidArgument, "line %d: %s", input.Number, entry.AsError(err).Message)
+					input.CheckErr = entry.Errorf(entry.CodeInvalidArgument, "line %d: %s", input.Number, entry.AsError(err).Message)
 				}
 			} else {
 				badLineCount++
@@ -73,8 +75,13 @@ func ReadJSONLines(source io.Reader) iter.Seq[Entry] {
 func MapEPCISDocument(document *epcis.Document) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for index := range document.CountEvents() {
+			// A document is refused as a whole, so no new entry may precede an event that fails the check.
+			var checkErr error
+			if err := document.GetCheckError(index); err != nil {
+				checkErr = entry.Errorf(entry.CodeInvalidArgument, "%v", err)
+			}
 			for mapped := range document.MapEntries(index) {
-				if !yield(Entry{Number: index + 1, Events: mapped.Events, sourceEvents: mapped.SourceEvents}) {
+				if !yield(Entry{Number: index + 1, Events: mapped.Events, CheckErr: checkErr, sourceEvents: mapped.SourceEvents}) {
 					return
 				}
 			}
@@ -96,6 +103,9 @@ func MergeEntries(inputs iter.Seq[Entry]) (merged Entry, numbers []int) {
 		}
 		merged.Events, numbers = append(merged.Events, input.Events...), append(numbers, input.Number)
 		merged.sourceEvents = append(merged.sourceEvents, input.sourceEvents...)
+		if merged.CheckErr == nil && input.CheckErr != nil {
+			merged.CheckErr = fmt.Errorf("%w; with --atomic, nothing was saved", input.CheckErr)
+		}
 		if input.Err == nil {
 			input.Err = (&entry.Entry{Kind: entry.KindEvents, Events: merged.Events}).ValidateFields()
 		}

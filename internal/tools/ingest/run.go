@@ -200,12 +200,18 @@ func (r *Run) appendBatch(ctx context.Context, batch []Entry) error {
 			r.StopReason = StoppedAtInvalidEntry
 			break
 		}
+		previousMatcher := r.matcher
 		queued, result, err := r.identifyEntry(ctx, batch[index:], namedFingerprints)
 		if _, isAmbiguous := errors.AsType[ambiguityError](err); isAmbiguous {
 			r.StopReason, stopErr = StoppedAtAmbiguousEntry, err
 			break
 		} else if err != nil {
 			return err
+		}
+		if input.CheckErr != nil && result.Outcome == "" && !r.isAccepted(ctx, queued) {
+			// An invalid first entry must not be recorded as the start of an input.
+			r.StopReason, stopErr, r.matcher = StoppedAtInvalidEntry, input.CheckErr, previousMatcher
+			break
 		}
 		if r.hasInput, results = true, append(results, result); result.Outcome == "" {
 			// The ID covers the keys as the input spells them.
@@ -230,6 +236,15 @@ func (r *Run) appendBatch(ctx context.Context, batch []Entry) error {
 		return err
 	}
 	return stopErr
+}
+
+// isAccepted reports whether queued is in the queue or in the log, so that Enqueue skips it.
+func (r *Run) isAccepted(ctx context.Context, queued client.OutboxEntry) bool {
+	if r.wasSaved(queued) {
+		r.confirmReceipts(ctx)
+	}
+	stored, err := r.outbox.GetResult(queued.ID)
+	return err == nil && stored.Outcome != client.Refused
 }
 
 // identifyEntry returns the first of inputs with its outbox ID, and a result if it must not be queued.
