@@ -45,3 +45,37 @@ func TestClientThatOnlyAppendsFindsANodeThatMovedBetweenTwoChecks(t *testing.T) 
 		testutil.ExpectFailure(t, "the Client reached no node", err)
 	})
 }
+
+func TestClientThatOnlyAppendsUpdatesALongRegistryOverASlowLink(t *testing.T) {
+	for name, addedCount := range map[string]int{"short": 0, "long": 150} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+				writer := f.client.NewWriter(shard, client.WriterOptions{})
+				defer writer.Close()
+				testutil.Must(writer.Append(t.Context(), newEvent("first")))
+				f.Nodes[0].LimitLink(5_000)
+				for range addedCount {
+					f.Country.Configure(entry.SetNetworks{})
+				}
+				moved := f.Country.GetRegistry().ListNodes()[0]
+				moved.Address = f.StartUnregisteredNode(moved.Name).Target.Address
+				f.Country.Configure(entry.PutNode{Node: moved})
+				// Both addresses serve for about 6 periodic checks.
+				time.Sleep(3 * time.Minute)
+				f.Nodes[0].SetBehavior(fakecluster.Behavior{IsDown: true})
+
+				laterWriter := f.client.NewWriter(shard, client.WriterOptions{})
+				defer laterWriter.Close()
+				_, err := laterWriter.Append(t.Context(), newEvent("second"))
+				if addedCount == 0 {
+					testutil.RequireNoError(t, err)
+					return
+				}
+				if code := entry.GetCode(err); code == entry.CodeUnavailable || code == entry.CodeTimeout {
+					err = fmt.Errorf("the Client has not learned the new address: %w", err)
+				}
+				testutil.ExpectFailure(t, "has not learned the new address", err)
+			})
+		})
+	}
+}

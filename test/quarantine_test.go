@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
@@ -63,4 +65,48 @@ func TestStatusReportsTheQuarantinedRegistryOfAnUnrelatedRecovery(t *testing.T) 
 	waitForProblem(t, cluster, "from a recovery that the current history does not record")
 	cluster.Run("", "status", "--check").RequireExitCode(t, 1)
 	requireRecoveredRegistry(t, cluster, lost)
+}
+
+func TestErasureReachesTheQuarantineAndAShardThatTheRestoredRegistryLacks(t *testing.T) {
+	t.Parallel()
+	const sharedPayload, portPayload = "payload-in-both-histories", "payload-of-the-lost-port"
+	cluster, backupDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	appendPayload := func(shard, payload string) {
+		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"`+payload+`"}`, "append", shard)
+	}
+	lost := cluster.Nodes[0]
+	appendPayload("nl/rtm", sharedPayload)
+	cluster.MustRun("", "backup", "nl/*", backupDirectory)
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	appendPayload("nl/ams", portPayload)
+	waitForPositionOnFirstNode(t, cluster, "nl/ams", harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("later", 1), "append", "nl/ams")).Position)
+	waitForPositionOnFirstNode(t, cluster, "nl/rtm", harness.AppendAndGetPosition(t, cluster, 10))
+	recoverWithoutNode(t, cluster, backupDirectory, cluster.Nodes[1:], lost, lost.Stop)
+	appendForReceipts(t, cluster, 1)
+	cluster.MustStart(lost)
+	waitForProblem(t, cluster, "records_quarantined")
+	harness.WaitUntil(t, "the lost node holds the recovered history", func() bool {
+		status, err := operator.GetShardStatus(harness.NewContext(t), cluster.Client, "nl/rtm")
+		return err == nil && status.IsFullyReplicated() && len(status.UnderReplicated) == 0
+	})
+
+	cluster.MustRun("", "erase", "nl/*", "--key", "erased")
+	endpoint := testutil.Must(cluster.Client.GetEndpoint(harness.NewContext(t), "nl", lost.Name))
+	var compactErr error
+	// The node checks for unlisted shards after it has erased the listed one.
+	harness.WaitUntil(t, "the lost node has compacted nl/rtm", func() bool {
+		_, compactErr = transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
+		return compactErr == nil || strings.Contains(compactErr.Error(), "a shard that the registry has lost")
+	})
+	findPayload := func(directory, payload string) error {
+		if !hasFileWithText(t, filepath.Join(lost.DataDirectory, directory), payload) {
+			return nil
+		}
+		if compactErr == nil {
+			t.Fatalf("Compact has succeeded, although the node keeps %s", payload)
+		}
+		return fmt.Errorf("the node keeps %s", payload)
+	}
+	testutil.ExpectFailure(t, "keeps "+sharedPayload, findPayload("storage/quarantine", sharedPayload))
+	testutil.ExpectFailure(t, "keeps "+portPayload, findPayload(".", portPayload))
 }

@@ -3,6 +3,7 @@ package verifier_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -79,4 +80,18 @@ func TestRevocationProofDerivesItsSignerFromTheRootKeys(t *testing.T) {
 	if !bytes.Equal(built, testutil.Must(os.ReadFile(revocationProofVectorsPath))) {
 		t.Fatalf("%s differs from what the code produces: the format changed", revocationProofVectorsPath)
 	}
+}
+
+func TestRevocationProofAtFeatureLevel2HasItsSignersAuthority(t *testing.T) {
+	t.Parallel()
+	log := logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
+	log.AppendData(log.Admin.SignRevocation(logtest.NewSigner("scanner").GetPublicKey()).Encode())
+	position := log.GetPosition()
+	log.AppendCheckpoint()
+	file := testutil.Must(audit.BuildProof(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), position, false))
+	var err error
+	if len(testutil.Must(file.Verify(audittest.NewTrust(log))).Authority) == 0 {
+		err = errors.New("the valid proof has no authority")
+	}
+	testutil.ExpectFailure(t, "the valid proof has no authority", err)
 }

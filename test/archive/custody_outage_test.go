@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,34 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	defer cancel()
 	_, err := cluster.Client.FindUnlistedSpellings(ctx, "nl", []string{linkPrefix + "erased"}, client.Query{})
 	testutil.ExpectFailure(t, "cannot read the old records", err)
+}
+
+func TestHoldFromBeforeAPortsOpeningResolvesWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	store := filepath.Join(t.TempDir(), "store")
+	cluster := harness.StartCluster(t, devcluster.Options{
+		Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+	})
+	hold := custody.Hold{Shard: "nl", Key: "box", Position: cluster.AppendVerbatim("nl", entry.NewEvent("customs_hold", []byte("box"), nil))}
+	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/ams")
+	cluster.MustRun("", "compact", "nl")
+	harness.WaitUntil(t, "the first segment is evicted", func() bool {
+		return len(testutil.Must(filepath.Glob(cluster.Nodes[0].DataDirectory+"/storage/shards/nl/*/0000000000000001.records"))) == 0
+	})
+	// The restart empties the cache.
+	cluster.Nodes[0].Stop()
+	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
+	cluster.MustStart(cluster.Nodes[0])
+
+	const expectedFailure = "cannot read the old records"
+	var err error
+	// A call that ends before the node has answered has another error.
+	harness.WaitUntil(t, "ResolveHold has the node's answer", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, _, err = custody.ResolveHold(ctx, cluster.Client, map[entry.ShardName]client.Query{"nl": {}, "nl/ams": {}}, hold)
+		return err == nil || strings.Contains(err.Error(), expectedFailure)
+	})
+	testutil.ExpectFailure(t, expectedFailure, err)
 }

@@ -369,3 +369,17 @@ func TestSelectionOmitsAPendingCopy(t *testing.T) {
 		t.Fatalf("the selection has %d grants, expected none", len(selection.Own))
 	}
 }
+
+func TestCopyKeepsThePendingCopyOfAConcurrentOne(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl", "other", "append")
+	selection := testutil.Must(operator.SelectGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm"))
+	pending := f.issuePendingCopy("paused")
+	results, _ := operator.CopyGrants(harness.NewContext(t), f.Client, "nl", "nl/rtm", selection.Own)
+	for _, result := range results {
+		testutil.RequireNoError(t, result.Err)
+	}
+	// This is the last entry of the paused copy.
+	err := f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err
+	testutil.ExpectFailure(t, string(entry.CodeInvalidTarget), err)
+}

@@ -1,12 +1,18 @@
 package upgrade
 
 import (
+	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -39,4 +45,29 @@ func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testi
 	r.GetNode("nl-2").Stop()
 	r.MustRun(harness.FormatEvents("later", 1), "append", "nl/rtm")
 	r.MustRun("", "network", "set", "nl", "127.0.0.0/16")
+}
+
+func TestDivergedReplicaWithAFullDiskStopsVoting(t *testing.T) {
+	t.Parallel()
+	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
+	configPath := r.getNodePath(r.GetNode("nl-1"), "node.json")
+	config := testutil.Must(node.LoadConfig(configPath))
+	config.ReserveBytes = math.MaxInt64
+	testutil.RequireNoError(t, fileutil.WriteJSON(configPath, config, 0o600))
+	r.MustStart(r.Nodes...)
+	var state string
+	harness.WaitUntil(t, "status reports the divergence of nl/rtm and the full disk, outside an election", func() bool {
+		result := r.Run("", "status", "nl/rtm")
+		if !strings.Contains(result.Stdout, "the replica of nl/rtm on node nl-1 has another chain hash") || !strings.Contains(result.Stdout, "disk_full") {
+			return false
+		}
+		replicas := harness.DecodeLine[operator.ShardStatus](t, result).Replicas
+		state = replicas[slices.IndexFunc(replicas, func(replica operator.ReplicaStatus) bool { return replica.Name == "nl-1" })].State
+		return state != "candidate" && state != operator.StateUnreachable
+	})
+	var err error
+	if state == operator.StateFollower || state == operator.StateLeader {
+		err = fmt.Errorf("the diverged replica votes, as a %s", state)
+	}
+	testutil.ExpectFailure(t, "the diverged replica votes", err)
 }

@@ -1,9 +1,15 @@
 package storage
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestRewriteStartsEarlierWithASmallMaintenanceBudget(t *testing.T) {
@@ -39,4 +45,51 @@ func TestStatusNamesTheObjectsThatAnOutageKeepsPastTheErasureDeadline(t *testing
 	if f.checkSettled(); len(f.replicas[0].archiver.GetStatus().OverdueNames) > 0 {
 		t.Fatal("an object is overdue after its rewrite")
 	}
+}
+
+// findErasedEvent fails if an object has an event of the first key that eraseNextKey erases.
+func (f *rewriteFixture) findErasedEvent() error {
+	for _, name := range f.bucket.listSegmentNames() {
+		if bytes.Contains(f.bucket.decompressObject(name), []byte("marker-33;")) {
+			return fmt.Errorf("object %s has the erased event", name)
+		}
+	}
+	return nil
+}
+
+func TestErasureMeetsItsDeadlineAlthoughUploadsFailDuringItsLastMinutes(t *testing.T) {
+	t.Parallel()
+	f := newRewriteFixture(t)
+	f.compactAt(f.eraseNextKey())
+	f.AdvanceClock(testErasureDeadline / 2)
+	testutil.RequireNoError(t, f.runArchivers())
+	f.bucket.intercept = func(operation string) error {
+		if operation == "put" {
+			return errOutage
+		}
+		return nil
+	}
+	f.AdvanceClock(testErasureDeadline/2 + time.Second)
+	_ = f.runArchivers() // It fails if a rewrite is left.
+	testutil.ExpectFailure(t, "has the erased event", f.findErasedEvent())
+}
+
+func TestRestoreUploadsNoEventThatWasErasedSinceItsBackup(t *testing.T) {
+	t.Parallel()
+	f := newRewriteFixture(t)
+	backup, backupPosition := f.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem()))), f.GetPosition()
+	testutil.RequireNoError(t, f.syncTo(backup, backupPosition))
+	f.compactAt(f.eraseNextKey())
+	f.sealSegment()
+	f.AdvanceClock(testErasureDeadline)
+	f.checkSettled()
+	testutil.RequireNoError(t, f.findErasedEvent())
+	delete(f.bucket.objects, f.bucket.listSegmentNames()[0])
+
+	options := newTestOptions(vfs.NewMem())
+	options.Objects, options.EvictsRestored = f.bucket, true
+	restored := f.openShard(t, openTestStore(t, options))
+	testutil.RequireNoError(t, restored.StartAt(f.getStart(backupPosition), makeApplyPoint(backupPosition)))
+	testutil.Must(restored.BackfillAndRestoreVerifier(t.Context(), backupPosition, Copy{backup}))
+	testutil.ExpectFailure(t, "has the erased event", f.findErasedEvent())
 }

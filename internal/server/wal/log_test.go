@@ -371,3 +371,23 @@ func TestMarkerIsUpdatedBeforeCallbacks(t *testing.T) {
 	})
 	testutil.RequireNoError(t, l.Close())
 }
+
+func TestLackOfDescriptorsOnlyDelaysWrites(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		d := newMemoryDisk()
+		l, _, _ := openTestLog(t, d, newTestOptions(t))
+		appendEach(t, l, "opens the first file")
+		synctest.Wait()
+		failOperation(d, "open", syscall.EMFILE)
+		// The rotations use up any spare file.
+		for range 8 {
+			l.Rotate()
+			startAppend(l, "delayed", true)
+			time.Sleep(time.Second)
+		}
+		d.setHook(nil)
+		err := <-startAppend(l, "later", true)
+		_ = l.Close() // It repeats err.
+		testutil.ExpectFailure(t, syscall.EMFILE.Error(), err)
+	})
+}

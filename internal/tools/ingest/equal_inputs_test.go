@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -187,4 +188,18 @@ func TestLogHasEachEventOnceAfterRetriesInAnyOrder(t *testing.T) {
 			t.Errorf("seed %d: the log has %q, expected %q in any order: %s", seed, actual, expected, steps)
 		}
 	}
+}
+
+func TestRepeatOfAFinishedInputIsNotTakenForAnInterruptedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendLines(f.writer, AssumeNothing, "scan_in scan_out")
+	f.interruptLines(f.writer, AssumeNew, "scan_in")
+	position := f.cluster.Log.GetPosition()
+	var err error
+	if f.appendLines(f.writer, AssumeRepeat, "scan_in scan_out"); f.cluster.Log.GetPosition() > position {
+		f.requireLog("scan_in scan_out scan_in scan_out")
+		err = errors.New("the repeat has appended scan_out again")
+	}
+	testutil.ExpectFailure(t, "appended scan_out again", err)
 }

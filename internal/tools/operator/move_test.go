@@ -72,3 +72,22 @@ func TestMoveChoosesNoNodeWithoutTheObjectStoreOfTheShard(t *testing.T) {
 		t.Errorf("the members are %v with error %v, expected n5 in place of n3", listNames(members), err)
 	}
 }
+
+func TestRebalancePlansNoMoveToANodeWithoutTheObjectStore(t *testing.T) {
+	cluster := newClusterState(t, 3, "a", "b", "c", "d")
+	cluster.reports[4].LacksObjectStore = true
+	for _, shard := range cluster.registry.ListShards() {
+		findShardReport(cluster.reports[4], shard.Name).Position = 0
+		for _, number := range []uint16{1, 2, 3} {
+			findShardReport(cluster.reports[number], shard.Name).HasObjects = true
+		}
+	}
+	var refusal error
+	for _, move := range planRebalance(cluster.registry, cluster.newPlacer()) {
+		shard, _ := cluster.registry.GetShard(move.Shard)
+		if _, _, refusal = cluster.planMembers(shard, move); refusal != nil {
+			break
+		}
+	}
+	testutil.ExpectFailure(t, "has no object_store", refusal)
+}

@@ -141,3 +141,17 @@ func TestSubscriptionBeginsWhileAnEarlierDeliveryIsEvicted(t *testing.T) {
 	_, err = store.BeginRead(t.Context(), fakecluster.Shard, 20, true)
 	testutil.RequireCode(t, err, entry.CodeChainMismatch)
 }
+
+func TestReadBeginsWhileBothCursorsAreEvicted(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.Start(t, 1)
+	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), t.TempDir())
+	evicted := client.Cursor{Position: 1, ChainHash: cluster.Log.GetChainHash(1)}
+	// The first read records the primary cursor, and the second the fallback.
+	for range 2 {
+		testutil.RequireNoError(t, testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(evicted))
+		cluster.SetBehavior(fakecluster.Behavior{UnprovablePosition: evicted.Position})
+	}
+	_, err := store.BeginRead(t.Context(), fakecluster.Shard, 0, true)
+	testutil.ExpectFailure(t, "position 1 is evicted", err)
+}
