@@ -4,11 +4,13 @@ Models found these by reading the code, unless a row says otherwise. None has be
 
 | Area | Suspicion |
 |---|---|
-| Registry | A node judges `configure` by its own clock until a majority has answered once. It has no better clock then, and a refusal would prevent `recover`. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. The likely cause, [doubled timeouts](decisions/writer-connections.md), is fixed; 20 simulated seeds of this case show no stall since. |
-| Moves | The controller may still wait without end for a spare whose `object_store` is wrong, or whose disk fills during the copy. |
-| Nodes | A Raft step logs synchronously and can run on a peer's reader, so a blocked standard error could stall that peer's traffic. |
-| Object store | The schedule of rewrites assumes 8 MiB/s for each shard, so more than 32 shards that rewrite at once could overrun the erasure deadline. |
+| Recovery | Salvaged records [may stay on the disk](recovery-at-position-zero-keeps-the-old-log.md), beyond any erasure, after a crash just after a recovery at position 0, or if their node is named as lost. |
+| Recovery | The delayed end of a move [may invalidate recovered heads](end-of-a-move-invalidated-recovered-heads.md) if the new set answers `recover` but joins slowly. |
+| Replicas | A malicious leader may [leave a false stub](verified-batch.md) on one replica until its next scrub. |
+| Proxy | Seen once: after a run's faults had ended, the repeat of a saved keyed request got 503. One timeout of a receipt check may make all earlier receipts unknown for 60 s. |
+| Proxy | Seen once: a keyed request for `nl/_registry` was queued, and got 503. It may stay queued. |
+| TypeScript | `readShard` has one deadline for a whole page, so it may never advance on a slow link. |
