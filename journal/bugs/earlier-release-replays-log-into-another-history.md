@@ -20,6 +20,6 @@ A rollback before `finalize` left erased content under `tails/`, and hid the pac
 Raising the log's version only at the first entry of a new level would have kept a rollback possible, but each file that a release adds at the old level would need its own gate. Two such gates were missing.
 
 **Tests.** `TestFirstReleaseRefusesNewFormats`, `TestPreviousReleaseRefusesNewFormats` and `TestLatestReleaseRefusesNewFormats` run each release on each format. `TestFileHasTheVersionOfItsRegistrysFeatureLevel` covers the rule for files.
-The first reproduction expected feature level 2 after `finalize`; its copy expects 3, and is otherwise unchanged.
+The case that first showed the bug was repeated with feature level 3 after `finalize` in place of 2, and otherwise unchanged.
 
 **Cost.** No downgrade of a node, a backup or an outbox, even before `finalize`. Release 9733fbdfae7e refuses the proofs that this version writes at level 2, although it could check them.

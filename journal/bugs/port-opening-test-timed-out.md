@@ -8,7 +8,7 @@
 |---|---|---|
 | After 9733fbdfae7e | All | Passed in 204 s, with 191 s of CPU time. |
 | After 9733fbdfae7e | Half, beside a busy loop | `shard create` reached its timeout of 2 minutes. The import went on, and the writers were in the port 190 s after the command's start. |
-| Before the import's cache (55463c8f) | Half | `revoke` reached its timeout of 2 minutes while it waited for the pending port. |
+| Before the import had a cache | Half | `revoke` reached its timeout of 2 minutes while it waited for the pending port. |
 
 **Cause.** The import of 20,000 grants, with the test's load, needs about 90 s of CPU time under the race detector, and the commands allow 2 minutes of wall time. So the test needs about three
 quarters of a core. The runner then gave it a low priority, a fifth of a share, on a saturated machine. Starved nodes also changed leaders often, but

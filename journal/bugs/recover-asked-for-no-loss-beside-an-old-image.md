@@ -12,4 +12,4 @@ The guarantee is that `recover` refuses whenever it cannot rule a loss out.
 **Tests.** `TestRecoverAsksForALossThatAnOldImageAndALostDiskMayHide`. `TestRecoverKeepsEveryReceiptAfterARebootWithACorruptLog` now gives the flag that the refusal names, and still requires every receipt.
 
 **Cost.** A power failure with one damaged disk needs that flag, and so records an epoch and needs `store take-over`.
-Two earlier reproductions with a reboot and one lost disk ran `recover` without a flag. Their copies now give the one that a dry run names, and still find every receipt.
+Two earlier cases with a reboot and one lost disk ran `recover` without a flag. Repeated with the one that a dry run names, they still find every receipt.

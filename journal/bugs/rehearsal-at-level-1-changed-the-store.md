@@ -14,6 +14,6 @@
 | The Raft generation in the owner record | A sole replica starts one at each reboot, and no record of an earlier release has one. |
 | The nodes' keys or CA in the owner record | A restore from a backup keeps them. |
 
-**Test.** `TestRecoveryWithoutAnEpochNeedsAReadOnlyStore`. The original reproduction already ends at the refusal of a restore beside running nodes. `TestRehearsedUpgradeOnlyReadsTheStoreThoughItsRecoveryReadNoOwner` now recovers in that way, and removes the parameter before its check.
+**Test.** `TestRecoveryWithoutAnEpochNeedsAReadOnlyStore`. The case that first showed the bug already ends at the refusal of a restore beside running nodes. `TestRehearsedUpgradeOnlyReadsTheStoreThoughItsRecoveryReadNoOwner` now recovers in that way, and removes the parameter before its check.
 
 **Cost.** Such a recovery takes two more restarts of the nodes. Nodes of earlier releases do not report their access, so only the recovering node's is then checked.
