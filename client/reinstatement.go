@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,7 @@ func (c *Client) Reinstate(ctx context.Context, pattern entry.ShardName, key ent
 		index := slices.Index(shards, shard)
 		err := failures[index]
 		if err == nil {
-			err = c.reinstateIn(ctx, shard, key, knownByShard[index], knownAnywhere)
+			err = c.reinstateIn(ctx, shard, knownByShard[index], knownAnywhere)
 		}
 		if err != nil {
 			return fmt.Errorf("reinstate key %s in %s: %w", key, shard, err)
@@ -73,11 +74,11 @@ func (c *Client) CopyReinstatement(ctx context.Context, source, destination entr
 	}
 	lifted = slices.DeleteFunc(lifted, func(revocation knownRevocation) bool { return !revocation.isReinstated })
 	known = slices.DeleteFunc(known, func(revocation knownRevocation) bool { return !containsRevocation(lifted, revocation.digest) })
-	return c.reinstateIn(ctx, destination, key, known, nil)
+	return c.reinstateIn(ctx, destination, known, nil)
 }
 
-func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, key entry.PublicKey, known, knownAnywhere []knownRevocation) error {
-	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, c.getIssuerKey(ctx, shard), key, known, knownAnywhere)
+func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, known, knownAnywhere []knownRevocation) error {
+	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, c.getIssuerKey(ctx, shard), known, knownAnywhere)
 	for index := 0; index < len(substitutes) && err == nil; index++ {
 		substitutes[index].Sign(entry.Hash{}, c.signer)
 		err = c.SubmitNew(ctx, shard, substitutes[index].Encode())[0].Err
@@ -93,9 +94,9 @@ func (c *Client) reinstateIn(ctx context.Context, shard entry.ShardName, key ent
 	return nil
 }
 
-// planReinstatement returns the unsigned entries with which issuer lifts known, the revocations of key that apply to it in shard.
+// planReinstatement returns the unsigned entries with which issuer lifts known, the revocations of one key that apply to it in shard.
 // It first submits those of known and knownAnywhere that the shard may lack. One that the shard refuses needs a substitute.
-func (c *Client) planReinstatement(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey, known, knownAnywhere []knownRevocation) (substitutes, reinstatements []entry.Entry, _ error) {
+func (c *Client) planReinstatement(ctx context.Context, shard entry.ShardName, issuer entry.PublicKey, known, knownAnywhere []knownRevocation) (substitutes, reinstatements []entry.Entry, _ error) {
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
 		return nil, nil, err
@@ -116,11 +117,9 @@ func (c *Client) planReinstatement(ctx context.Context, shard entry.ShardName, i
 			case !isKnown:
 				continue
 			default:
-				substitute := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{PublicKey: key, Signer: issuer, ScopeID: shardID, Nonce: entry.GetSubstituteNonce(digest)}}
-				if digest = substitute.ComputeDigest(entry.Hash{}); containsRevocation(known, digest) {
-					continue
-				}
-				substitutes = append(substitutes, substitute)
+				substitute := entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{PublicKey: entry.GetSubstituteKey(digest), Signer: issuer, ScopeID: shardID}}
+				rand.Read(substitute.RevokeKey.Nonce[:])
+				substitutes, digest = append(substitutes, substitute), substitute.ComputeDigest(entry.Hash{})
 			}
 		}
 		reinstatements = append(reinstatements, entry.Entry{Kind: entry.KindReinstate, Reinstate: &entry.Reinstate{Revocation: digest}})
@@ -135,6 +134,6 @@ func (c *Client) PlanRootReinstatement(ctx context.Context, shard entry.ShardNam
 	if err != nil {
 		return nil, err
 	}
-	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, entry.PublicKey{}, key, known, nil)
+	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, entry.PublicKey{}, known, nil)
 	return slices.Concat(substitutes, reinstatements), err
 }

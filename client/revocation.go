@@ -160,6 +160,7 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 	proto.Merge(merged, states[0].revokedKey)
 	for _, state := range states[1:] {
 		merged.HasHeldGrant = merged.HasHeldGrant || state.revokedKey.GetHasHeldGrant()
+		merged.HasSubstitute = merged.HasSubstitute || state.revokedKey.GetHasSubstitute()
 		merged.PooledRevocations = append(merged.PooledRevocations, state.revokedKey.GetPooledRevocations()...)
 		merged.PartialIndexes = append(merged.PartialIndexes, state.revokedKey.GetPartialIndexes()...)
 	}
@@ -182,7 +183,7 @@ func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.Revoke
 
 // isNeededIn reports whether r would end a grant of shard, or bar a key that it has known and that holds no live grant there.
 func (r *keyRevocation) isNeededIn(shard entry.ShardName, described *api.RevokedKey, liveGrantCount int) bool {
-	isKnown := described.GetHasHeldGrant() || len(described.GetPartialIndexes()) > 0
+	isKnown := described.GetHasHeldGrant() || described.GetHasSubstitute() || len(described.GetPartialIndexes()) > 0
 	return described.GetTargetCount() > 0 || described.GetCanSign() && isKnown && liveGrantCount == 0 && r.findEarlier(shard, described) == nil
 }
 

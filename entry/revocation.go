@@ -62,9 +62,10 @@ func (r *RevokeKey) validate() error {
 	return validateCount("former key", len(r.FormerKeys), 0, MaxRevocationFormerKeys)
 }
 
-// GetSubstituteNonce returns the Nonce of a substitute for the revocation with digest. A shard that cannot accept that
-// revocation records a substitute instead, which an issuer can then reinstate. No verdict depends on this.
-func GetSubstituteNonce(digest Hash) [16]byte { return [16]byte(digest[:16]) }
+// GetSubstituteKey returns the PublicKey of a substitute for the revocation with digest. A shard that cannot accept that
+// revocation records a substitute instead, which an issuer can then reinstate. Nobody holds this key, so a substitute
+// ends no grant. No verdict depends on this.
+func GetSubstituteKey(digest Hash) PublicKey { return PublicKey(digest) }
 
 // Reinstate lets its signer, and the signer's renewals and descendants, grant a revoked key again.
 type Reinstate struct {

@@ -41,9 +41,7 @@ func (s *State) GetCoverage(revocation *Revocation, issuerPosition uint64) Cover
 		if isReinstated(recorded) {
 			return CoverageReinstated
 		}
-	} else if slices.ContainsFunc(s.revocationsByKey[revocation.PublicKey], func(other *Revocation) bool {
-		return other.Nonce == entry.GetSubstituteNonce(revocation.Digest) && isReinstated(other)
-	}) {
+	} else if slices.ContainsFunc(s.revocationsByKey[entry.GetSubstituteKey(revocation.Digest)], isReinstated) {
 		return CoverageReinstated
 	}
 	return coverage
@@ -73,7 +71,7 @@ func (s *State) ListMissedGrants(revocation *Revocation, timestamp int64) []*Gra
 }
 
 // EndsOnlyReinstatedGrants reports whether revocation, which the state lacks, would end some grants, and each of
-// them follows the reinstatement of a substitute. Nodes withhold such a revocation from the shard.
+// them is covered by the reinstatement of a substitute. Nodes withhold such a revocation from the shard.
 func (s *State) EndsOnlyReinstatedGrants(revocation *Revocation, timestamp int64) bool {
 	targets := s.ListRevocationTargets(&revocation.RevokeKey, timestamp)
 	return len(targets) > 0 && !slices.ContainsFunc(targets, func(grant *Grant) bool { return s.GetCoverage(revocation, grant.Parent) != CoverageReinstated })

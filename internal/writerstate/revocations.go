@@ -28,9 +28,14 @@ func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.
 // AddPooledRevocations completes the description of the request's revoked key with the result of listPooled, the revocations
 // of a key in all shards. state is that of NewQuery, unchanged.
 func (q *Query) AddPooledRevocations(state *verifier.Verifier, listPooled func(entry.PublicKey) []*verifier.Revocation) {
-	if q.revokedKey != nil {
-		q.revokedKey.PooledRevocations, _ = listCoveringRevocations(state.GetRevocations(), listPooled(entry.PublicKey(q.request.RevokedKey)), q.listIssuers(), true)
+	if q.revokedKey == nil {
+		return
 	}
+	recorded, pooled := state.GetRevocations(), listPooled(entry.PublicKey(q.request.RevokedKey))
+	q.revokedKey.PooledRevocations, _ = listCoveringRevocations(recorded, pooled, q.listIssuers(), true)
+	q.revokedKey.HasSubstitute = slices.ContainsFunc(pooled, func(revocation *verifier.Revocation) bool {
+		return len(recorded.ListRevocationsOf(entry.GetSubstituteKey(revocation.Digest))) > 0
+	})
 }
 
 // listIssuers returns the positions of the live grants of the request's key.

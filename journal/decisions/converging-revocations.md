@@ -61,7 +61,7 @@ A shard accepts a revocation only from a key that is current there. A new shard,
 | How does it know the revocation's scope? | Nodes pass on the subject paths that a saving shard recorded. | A list in the signed entry: a new format, which stored revocations lack. |
 | What does it do? | It refuses new grants, and reports live ones. | Refusing entries under live grants. A stolen key that was replaced in this shard could then stop them from another. |
 | Does a former key of an issuer bar? | No, it is only reported. | Any broker can make a retired operator key a valid signer, which could then bar every key. |
-| How is it reinstated? | By a substitute for that one shard, whose nonce names it. | Any reinstated revocation of the key: shards have no common order, so an old one hid a new one. A verdict that reinstates an unknown digest: the replay of stored logs would change. |
+| How is it reinstated? | By a substitute for that one shard, whose revoked key is its digest. | A substitute that revokes the same key: it ended live grants. Any reinstated revocation of the key: shards have no common order, so an old one hid a new one. A verdict that reinstates an unknown digest: the replay of stored logs would change. |
 | Do nodes pass on reinstatements? | No. | One for `nl/rtm` would lift the bar elsewhere, and a shard that was down would keep the old grant. |
 
 A faulty node can invent paths, and so cause refusals and reports, but it ends no grant and adds no authority.

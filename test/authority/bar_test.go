@@ -45,15 +45,42 @@ func TestRevocationAndReinstatementReachTheRegistry(t *testing.T) {
 }
 
 func TestNewShardBarsAKeyThatTheOperatorRevokedBeforeItsRotation(t *testing.T) {
+	f := startFixtureWithMissedRevocation(t)
+	f.requireBarred("successor", "nl/ams", "revoked")
+	f.issueGrant("successor", "nl/*", "revoked", "append", "--reinstate")
+	f.runAs("revoked", "append", "nl/ams").RequireExitCode(t, 0)
+	f.runAs("successor", "status", "--wait").RequireExitCode(t, 0)
+}
+
+// startFixtureWithMissedRevocation returns a country whose shard nl/ams cannot accept the operator's revocation of the key
+// "revoked". The operator's key is then "successor".
+func startFixtureWithMissedRevocation(t *testing.T) *fixture {
 	f := startFixtureWithoutCountryShard(t)
-	f.issueGrant("admin", "nl/*", "stolen", "append")
-	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
+	f.issueGrant("admin", "nl/*", "revoked", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("revoked"))
 	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("successor"))
 	f.runAs("successor", "shard", "create", "nl/ams").RequireExitCode(t, 0)
-	f.requireBarred("successor", "nl/ams", "stolen")
-	f.issueGrant("successor", "nl/*", "stolen", "append", "--reinstate")
-	f.runAs("stolen", "append", "nl/ams").RequireExitCode(t, 0)
+	return f
+}
+
+func TestReinstatementEndsNoLiveGrant(t *testing.T) {
+	f := startFixtureWithMissedRevocation(t)
+	f.issueGrant("successor", "nl/*", "broker", "append,read,grant", "--depth", "2")
+	f.issueGrant("broker", "nl/*", "revoked", "append,read,grant", "--reinstate")
+	f.issueGrant("revoked", "nl/*", "scanner", "append")
+	f.issueGrant("successor", "nl/*", "revoked", "read", "--reinstate")
+	f.runAs("revoked", "append", "nl/ams").RequireExitCode(t, 0)
+	f.runAs("scanner", "append", "nl/ams").RequireExitCode(t, 0)
 	f.runAs("successor", "status", "--wait").RequireExitCode(t, 0)
+}
+
+func TestSecondRevocationBarsAKeyThatWasReinstatedByASubstitute(t *testing.T) {
+	f := startFixtureWithMissedRevocation(t)
+	successor := testutil.Must(f.Client.WithKey(f.getSigner("successor")))
+	defer successor.Close()
+	testutil.RequireNoError(t, successor.Reinstate(harness.NewContext(t), "nl/ams", f.getSigner("revoked").GetPublicKey()))
+	f.runAs("successor", "revoke", "nl/*", "--public-key", f.getKey("revoked")).RequireExitCode(t, 0)
+	f.requireBarred("successor", "nl/ams", "revoked")
 }
 
 func TestKeyThatRevokedItselfIsBarredAndReinstatedInAShardWithoutItsGrant(t *testing.T) {

@@ -1181,8 +1181,10 @@ type RevokedKey struct {
 	// The indexes of those of revocations that leave some issuer at or below public_key free to grant the key.
 	// Clients compare KeyRevocation messages whole, so a field there would split a majority of two releases.
 	PartialIndexes []uint32 `protobuf:"varint,122,rep,packed,name=partial_indexes,json=partialIndexes,proto3" json:"partial_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the shard has a substitute for a revocation of the key, so that some issuer may be free to grant it.
+	HasSubstitute bool `protobuf:"varint,123,opt,name=has_substitute,json=hasSubstitute,proto3" json:"has_substitute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokedKey) Reset() {
@@ -1269,6 +1271,13 @@ func (x *RevokedKey) GetPartialIndexes() []uint32 {
 		return x.PartialIndexes
 	}
 	return nil
+}
+
+func (x *RevokedKey) GetHasSubstitute() bool {
+	if x != nil {
+		return x.HasSubstitute
+	}
+	return false
 }
 
 type KeyRevocation struct {
@@ -3524,7 +3533,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
 	"revokedKey\x12+\n" +
 	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
-	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\xf3\x02\n" +
+	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\x9a\x03\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
@@ -3535,7 +3544,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vformer_keys\x18x \x03(\fR\n" +
 	"formerKeys\x12I\n" +
 	"\x12pooled_revocations\x18y \x03(\v2\x1a.chainlog.v1.KeyRevocationR\x11pooledRevocations\x12'\n" +
-	"\x0fpartial_indexes\x18z \x03(\rR\x0epartialIndexes\"J\n" +
+	"\x0fpartial_indexes\x18z \x03(\rR\x0epartialIndexes\x12%\n" +
+	"\x0ehas_substitute\x18{ \x01(\bR\rhasSubstitute\"J\n" +
 	"\rKeyRevocation\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
 	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +

@@ -20,7 +20,7 @@ import (
 //  2. A reinstatement lifts the revocations so far for its role and the roles below it, in one shard.
 //  3. A shard admits a grant exactly if each revocation that covers the issuer's role is lifted for it there.
 //  4. A live grant with an unlifted revocation ends as soon as its shard is available, or else the shard reports it.
-//  5. No other grant ends or is reported, unless it expires or precedes a substitute.
+//  5. No other grant ends or is reported, unless it expires.
 
 const (
 	operatorRole = 0
@@ -131,16 +131,18 @@ func (m *countryModel) reinstateKey(shard *modelShard, role int, key entry.Publi
 		}
 		digest := revocation.digest
 		if shard.log.CopyVerifier().GetRevocations().GetRevocation(digest) == nil {
-			substitute := &entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{PublicKey: key, Signer: issuer.GetPublicKey(), ScopeID: shard.log.ID, Nonce: entry.GetSubstituteNonce(digest)}}
+			substitute := &entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{PublicKey: entry.GetSubstituteKey(digest), Signer: issuer.GetPublicKey(), ScopeID: shard.log.ID}}
 			substitute.Sign(entry.Hash{}, issuer.Signers[0])
 			if err := m.submit(shard, substitute.Encode()); err != nil {
 				m.t.Fatalf("the substitute by role %d in %s failed: %v", role, shard.log.Name, err)
 			}
 			digest = substitute.ComputeDigest(entry.Hash{})
-			shard.grants = slices.DeleteFunc(shard.grants, func(grant modelGrant) bool {
-				return grant.writer.GetPublicKey() == key && isAtOrAbove(role, grant.role)
-			})
 			m.counts["substitute"]++
+			if slices.ContainsFunc(shard.grants, func(grant modelGrant) bool {
+				return grant.writer.GetPublicKey() == key && isAtOrAbove(role, grant.role)
+			}) {
+				m.counts["substitute above a live grant"]++
+			}
 		}
 		issuer.Append(entry.Entry{Kind: entry.KindReinstate, Reinstate: &entry.Reinstate{Revocation: digest}})
 		revocation.liftingRoles[shard] = append(revocation.liftingRoles[shard], role)
@@ -220,7 +222,7 @@ func TestAdmissionAndStatusMatchTheModelOfRevocations(t *testing.T) {
 			}
 		})
 	}
-	if len(counts) != 3 {
-		t.Fatalf("the schedules reached only %v, expected refused grants, reported grants and substitutes", counts)
+	if len(counts) != 4 {
+		t.Fatalf("the schedules reached only %v, expected refused grants, reported grants, and substitutes, also above a live grant", counts)
 	}
 }

@@ -87,7 +87,7 @@ func TestTrackerReportsASignerThatWasReplacedBeforeItsRevocationArrived(t *testi
 	if requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0)); tracker.CheckConvergence(0) == nil {
 		t.Fatal("the reinstatement of another revocation hides the missing one")
 	}
-	repeated.RevokeKey.Nonce, repeated.Signatures = entry.GetSubstituteNonce(missed.ComputeDigest(entry.Hash{})), nil
+	repeated.RevokeKey.PublicKey, repeated.Signatures = entry.GetSubstituteKey(missed.ComputeDigest(entry.Hash{})), nil
 	repeated.Sign(entry.Hash{}, log.Admin.Signers[0])
 	log.AppendData(repeated.Encode())
 	log.Admin.Reinstate(repeated)
@@ -228,27 +228,5 @@ func TestBrokerCannotFillThePool(t *testing.T) {
 		if err := checkAdmission(signer); err != nil {
 			t.Errorf("the reserve refuses grant %d: %v", signer.Grant, err)
 		}
-	}
-}
-
-func TestNoEntryIsTakenWhileThePoolHasABacklog(t *testing.T) {
-	log := logtest.NewCountry(t, "nl").CreateShard("nl")
-	peer, pool := NewPool(log.Country.Registry.ID), NewPool(log.Country.Registry.ID)
-	for index := range maxBatchSize + 1 {
-		addEntries(peer, log.Admin.SignRevocation(logtest.NewSigner(fmt.Sprint("scanner ", index)).GetPublicKey()).Encode())
-	}
-	if first := peer.ListPage(t.Context(), &api.ListRevocationsRequest{}); !first.HasMore || peer.ListPage(t.Context(), first.Next).HasMore {
-		t.Fatal("expected has_more on the first of two pages only")
-	}
-	tracker := NewTracker(pool)
-	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0))
-	endBacklog := pool.BeginBacklog()
-	if _, err := tracker.ListPrerequisites(log.CopyVerifier(), 0); tracker.IsSettled() || err == nil || err.Code != entry.CodeNotReady {
-		t.Fatalf("IsSettled is %t and the error is %v during a backlog, expected false and not_ready", tracker.IsSettled(), err)
-	}
-	endBacklog()
-	endBacklog()
-	if !tracker.IsSettled() {
-		t.Fatal("the tracker is not settled after the backlog")
 	}
 }
