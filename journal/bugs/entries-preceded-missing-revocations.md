@@ -10,9 +10,11 @@
 A resend of a saved entry is answered before that.
 
 With only that fix, the case passed once and failed once on a saturated machine. By reading, a restarted node takes entries while it is still copying a peer's pool, 1,024 at a time.
-It now answers `not_ready` from its first page of each peer until that peer has no more, for at most 30 s. An entry can still precede a revocation that its node has not heard of,
-as before the first page or just after a partition: waiting for every peer would let one silent node stop all shards.
+It now answers `not_ready` while any page of a peer shows that it lacks revocations. A first version did so only from the first page, and [stopped shards needlessly](slow-node-stopped-all-shards.md).
 
-**Tests.** `TestNoEntryPrecedesARevocationThatEndsALiveGrant`, `TestNoEntryIsTakenWhileThePoolHasABacklog`.
+**Tests.** `TestNoEntryPrecedesARevocationThatEndsALiveGrant`, `TestNoEntryIsTakenWhileThePoolHasABacklog`, `TestLaterPageBeginsABacklogThatAnyPeerCanEnd`.
+
+**Still open.** An entry can precede a revocation that its node has not heard of: before the first page after a start, a pause or a partition. An independent model-run test showed it by pausing two of three replicas.
+Waiting for every peer would let one silent node stop all shards, and a check by the leader does not help if the leader was paused too (`TestReturningNodeTakesNoEntryBeforeARevocationThatItMissed`).
 
 **Cost.** A shard takes no entry until it has nearly caught up with a bulk revocation, and a starting node none until it has verified its peers' revocations.

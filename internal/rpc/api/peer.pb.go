@@ -952,8 +952,8 @@ type ListRevocationsResponse struct {
 	Next *ListRevocationsRequest `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// For each of entries, the concatenated subject paths of its signer in a shard that saved it.
 	SignerPaths [][]byte `protobuf:"bytes,3,rep,name=signer_paths,json=signerPaths,proto3" json:"signer_paths,omitempty"`
-	// Whether next would return further entries at once.
-	HasMore       bool `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// How many revocations the node has. If that exceeds the offset of next, next returns further entries at once.
+	PoolSize      uint64 `protobuf:"varint,4,opt,name=pool_size,json=poolSize,proto3" json:"pool_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,11 +1009,11 @@ func (x *ListRevocationsResponse) GetSignerPaths() [][]byte {
 	return nil
 }
 
-func (x *ListRevocationsResponse) GetHasMore() bool {
+func (x *ListRevocationsResponse) GetPoolSize() uint64 {
 	if x != nil {
-		return x.HasMore
+		return x.PoolSize
 	}
-	return false
+	return 0
 }
 
 type ListSnapshotsRequest struct {
@@ -1275,12 +1275,12 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"I\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xaa\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xac\x01\n" +
 	"\x17ListRevocationsResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x127\n" +
 	"\x04next\x18\x02 \x01(\v2#.chainlog.v1.ListRevocationsRequestR\x04next\x12!\n" +
-	"\fsigner_paths\x18\x03 \x03(\fR\vsignerPaths\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\",\n" +
+	"\fsigner_paths\x18\x03 \x03(\fR\vsignerPaths\x12\x1b\n" +
+	"\tpool_size\x18\x04 \x01(\x04R\bpoolSize\",\n" +
 	"\x14ListSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\"@\n" +
 	"\x15ListSnapshotsResponse\x12'\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -18,8 +19,6 @@ const (
 	maxRevocationWait = 5 * time.Second
 	// revocationRetryInterval follows a failed ListRevocations.
 	revocationRetryInterval = 500 * time.Millisecond
-	// maxBacklogDuration bounds how long a faulty peer's first pages can keep this node from taking entries.
-	maxBacklogDuration = 30 * time.Second
 )
 
 // ListRevocations implements apiconnect.PeerServiceHandler.
@@ -62,11 +61,10 @@ func (n *Node) runRevocationPolling(ctx context.Context) error {
 	}
 }
 
-// pollRevocations copies the pool of the node with number until the registry no longer lists it. A pool starts
-// empty, so the node takes no entry between its first page from that node and the end of the backlog.
+// pollRevocations copies the pool of the node with number until the registry no longer lists it.
 func (n *Node) pollRevocations(ctx context.Context, number uint16) {
-	endBacklog, isFirstPage := func() {}, true
-	defer func() { endBacklog() }()
+	follower := revocations.NewFollower(n.env.Revocations)
+	defer follower.EndBacklog()
 	for request := new(api.ListRevocationsRequest); ctx.Err() == nil; {
 		node, isListed := n.registry.GetVersion().GetNode(number)
 		if !isListed {
@@ -76,18 +74,11 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 		callCtx, cancel := transport.WithResponseTimeout(ctx, 2*maxRevocationWait)
 		response, err := transport.Call(callCtx, transport.NewPeerClient(n.credentials.getHTTPClient(target, false), target.GetURL()).ListRevocations, request)
 		if cancel(nil); err != nil {
-			endBacklog()
+			follower.EndBacklog()
 			wait.Sleep(ctx, revocationRetryInterval)
 			continue
 		}
-		if isFirstPage && len(response.GetEntries()) > 0 {
-			endBacklog = n.env.Revocations.BeginBacklog()
-			time.AfterFunc(maxBacklogDuration, endBacklog)
-		}
-		isFirstPage = false
-		if n.env.Revocations.AddPage(response); !response.GetHasMore() {
-			endBacklog()
-		}
+		follower.AddPage(response)
 		request = &api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}
 	}
 }

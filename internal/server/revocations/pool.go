@@ -40,14 +40,16 @@ type Pool struct {
 	size atomic.Int64
 	// hasOverflowed reports that maxPoolBytes has excluded an entry.
 	hasOverflowed atomic.Bool
-	// backlogCount counts the calls of BeginBacklog that have not ended.
-	backlogCount atomic.Int32
+	// expectedSize is the greatest of expectedSizes. Shards take no entry while size is below it.
+	expectedSize atomic.Uint64
 
 	mutex       sync.Mutex
 	revocations []*pooledRevocation
 	byKey       map[entry.PublicKey][]*verifier.Revocation
 	isKnown     map[entry.Hash]bool
 	byteCount   int
+	// expectedSizes has an element for each Follower with a backlog.
+	expectedSizes map[*Follower]uint64
 }
 
 // pooledRevocation occurs once in a Pool for each distinct list of subject paths that shards have recorded for its signer.
@@ -58,7 +60,7 @@ type pooledRevocation struct {
 
 // NewPool returns the empty pool of the country with registryID.
 func NewPool(registryID entry.Hash) *Pool {
-	return &Pool{RegistryID: registryID, id: rand.Uint64(), isKnown: map[entry.Hash]bool{}, byKey: map[entry.PublicKey][]*verifier.Revocation{}}
+	return &Pool{RegistryID: registryID, id: rand.Uint64(), isKnown: map[entry.Hash]bool{}, byKey: map[entry.PublicKey][]*verifier.Revocation{}, expectedSizes: map[*Follower]uint64{}}
 }
 
 // AddRecorded adds the result of Tracker.TakeRecorded.
@@ -68,22 +70,16 @@ func (p *Pool) AddRecorded(recorded []*verifier.Revocation) {
 	}
 }
 
-// AddPage adds the result of another node's ListPage.
-func (p *Pool) AddPage(page *api.ListRevocationsResponse) {
+// AddPage adds the result of another node's ListPage, and reports whether the pool lacked any of it.
+func (p *Pool) AddPage(page *api.ListRevocationsResponse) (hasGrown bool) {
 	for index, data := range page.GetEntries() {
 		var encodedPaths []byte
 		if index < len(page.GetSignerPaths()) {
 			encodedPaths = page.GetSignerPaths()[index]
 		}
-		p.addEntry(data, encodedPaths)
+		hasGrown = p.addEntry(data, encodedPaths) || hasGrown
 	}
-}
-
-// BeginBacklog records that a peer has revocations which the pool may lack. Shards take no entry until endBacklog,
-// which may be called repeatedly.
-func (p *Pool) BeginBacklog() (endBacklog func()) {
-	p.backlogCount.Add(1)
-	return sync.OnceFunc(func() { p.backlogCount.Add(-1) })
+	return hasGrown
 }
 
 func encodePaths(paths []entry.Hash) (encoded []byte) {
@@ -95,28 +91,28 @@ func encodePaths(paths []entry.Hash) (encoded []byte) {
 
 // addEntry ignores data unless it is a correctly signed revocation for the country. Whether its signer has authority
 // is for each shard to decide.
-func (p *Pool) addEntry(data, encodedPaths []byte) {
+func (p *Pool) addEntry(data, encodedPaths []byte) (isAdded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A digest would let a copy with too few root signatures displace the valid one.
 	hash := sha256.Sum256(slices.Concat(data, encodedPaths))
 	if p.isKnown[hash] || len(encodedPaths)%len(entry.Hash{}) != 0 {
-		return
+		return false
 	}
 	// A signer chooses how many distinct lists of paths it has, so further ones get none of the reserve.
 	if p.byteCount >= sharedPoolBytes && p.isKnown[sha256.Sum256(data)] {
-		return
+		return false
 	}
 	if p.byteCount >= maxPoolBytes {
 		if !p.hasOverflowed.Swap(true) {
 			p.Growth.Fire()
 		}
-		return
+		return false
 	}
 	prepared := &verifier.Prepare(entry.Hash{}, [][]byte{bytes.Clone(data)})[0]
 	fields := prepared.Entry.RevokeKey
 	if prepared.Err != nil || fields == nil || fields.Country == "" || fields.ScopeID != p.RegistryID {
-		return
+		return false
 	}
 	added := &pooledRevocation{verifier.Revocation{RevokeKey: *fields, Digest: prepared.Digest, Data: prepared.Data}, prepared}
 	for path := range slices.Chunk(encodedPaths, len(entry.Hash{})) {
@@ -126,6 +122,7 @@ func (p *Pool) addEntry(data, encodedPaths []byte) {
 	p.isKnown[hash], p.isKnown[sha256.Sum256(data)], p.byteCount = true, true, p.byteCount+len(data)+len(encodedPaths)
 	p.size.Add(1)
 	p.Growth.Fire()
+	return true
 }
 
 // needsReserve reports whether the pool lacks the revocation data, and has used sharedPoolBytes.
@@ -156,7 +153,7 @@ func (p *Pool) ListPage(ctx context.Context, request *api.ListRevocationsRequest
 	}
 	p.Growth.WaitUntil(ctx, func() bool { return uint64(p.size.Load()) > response.Next.Offset })
 	unseen := p.listFrom(response.Next.Offset)
-	response.HasMore = len(unseen) > maxBatchSize
+	response.PoolSize = response.Next.Offset + uint64(len(unseen))
 	for _, revocation := range unseen[:min(len(unseen), maxBatchSize)] {
 		response.Entries, response.SignerPaths = append(response.Entries, revocation.Data), append(response.SignerPaths, encodePaths(revocation.SignerPaths))
 		response.Next.Offset++

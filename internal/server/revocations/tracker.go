@@ -41,7 +41,7 @@ func (t *Tracker) Invalidate() { t.settledSize.Store(-1) }
 
 // IsSettled reports that ListPrerequisites would return nothing.
 func (t *Tracker) IsSettled() bool {
-	return t.pool.backlogCount.Load() == 0 && t.settledSize.Load() == t.pool.size.Load()
+	return !t.pool.hasBacklog() && t.settledSize.Load() == t.pool.size.Load()
 }
 
 func (t *Tracker) useState(state *verifier.Verifier) verifier.Revocations {
@@ -75,7 +75,7 @@ func (t *Tracker) ListMissing(state *verifier.Verifier, timestamp int64) [][]byt
 // between two calls of ListMissing, and fails with CodeNotReady if that would omit one that ends a live grant, or if
 // the pool has a backlog.
 func (t *Tracker) ListPrerequisites(state *verifier.Verifier, timestamp int64) ([][]byte, *entry.Error) {
-	if t.pool.backlogCount.Load() > 0 {
+	if t.pool.hasBacklog() {
 		return nil, entry.Errorf(entry.CodeNotReady, "this node is still reading the country's revocations for shard %s; send the same entry again", state.GetShardName())
 	}
 	effective, others := t.findMissing(state, timestamp)

@@ -1,0 +1,86 @@
+package revocations
+
+import (
+	"math"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+// maxBacklogDuration bounds the total time for which one slow or faulty peer can keep this process from taking entries.
+const maxBacklogDuration = 30 * time.Second
+
+// Follower copies one peer's pool into a Pool. The Pool has a backlog, during which shards take no entry, while the
+// peer's pages show that it lacks revocations. A Follower is not safe for concurrent use.
+type Follower struct {
+	pool    *Pool
+	hasPage bool
+	// remainingDuration is what maxBacklogDuration had left at startTime, when the last backlog began.
+	remainingDuration time.Duration
+	startTime         time.Time
+	// timer is nil after EndBacklog.
+	timer *time.Timer
+}
+
+// NewFollower returns a Follower that has read no page yet.
+func NewFollower(pool *Pool) *Follower {
+	return &Follower{pool: pool, remainingDuration: maxBacklogDuration}
+}
+
+// AddPage adds the peer's next page to the pool.
+func (f *Follower) AddPage(page *api.ListRevocationsResponse) {
+	hasMore := page.GetPoolSize() > page.GetNext().GetOffset()
+	// A peer of the previous release sends no pool size.
+	peerSize := max(page.GetPoolSize(), page.GetNext().GetOffset())
+	if hasMore || !f.hasPage {
+		f.beginBacklog(peerSize)
+	}
+	f.hasPage = true
+	switch hasGrown := f.pool.AddPage(page); {
+	case hasMore && uint64(f.pool.size.Load()) < peerSize: // The backlog continues.
+	case hasMore && hasGrown: // The pools differ, so the larger one may still lack the next page.
+		f.beginBacklog(math.MaxUint64)
+	default:
+		f.EndBacklog()
+	}
+}
+
+// beginBacklog gives the pool a backlog until it has expectedSize revocations from any source, or until EndBacklog.
+func (f *Follower) beginBacklog(expectedSize uint64) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	if f.timer == nil {
+		f.startTime, f.timer = time.Now(), time.AfterFunc(f.remainingDuration, f.clearExpectedSize)
+	}
+	if time.Since(f.startTime) < f.remainingDuration {
+		f.pool.expectedSizes[f] = expectedSize
+		f.pool.updateExpectedSize()
+	}
+}
+
+// EndBacklog must follow a failed request to the peer, and the last one.
+func (f *Follower) EndBacklog() {
+	if f.timer != nil {
+		f.timer.Stop()
+		f.timer, f.remainingDuration = nil, f.remainingDuration-time.Since(f.startTime)
+		f.clearExpectedSize()
+	}
+}
+
+func (f *Follower) clearExpectedSize() {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	delete(f.pool.expectedSizes, f)
+	f.pool.updateExpectedSize()
+}
+
+// updateExpectedSize requires the mutex.
+func (p *Pool) updateExpectedSize() {
+	var greatest uint64
+	for _, size := range p.expectedSizes {
+		greatest = max(greatest, size)
+	}
+	p.expectedSize.Store(greatest)
+}
+
+func (p *Pool) hasBacklog() bool { return uint64(p.size.Load()) < p.expectedSize.Load() }

@@ -1,0 +1,14 @@
+# One slow node stopped all shards
+
+**Found by** an independent model-run test of the fix for [entries that preceded revocations](entries-preceded-missing-revocations.md). No release has it.
+
+**Symptom.** A country had 4,000 revocations. When a spare node with a link of 1 Mbit/s started, the healthy nodes refused appends with `not_ready`.
+
+**Cause.** A node took no entry from its first page of a peer until that peer's last, even if it already had every revocation on them.
+
+**Fix.** A page states the size of the peer's pool. A node has a backlog while its own pool is smaller, whichever peer then fills it, or while the peer's pages bring unknown revocations and have successors.
+That holds for every page, so it also covers a node that resumes from a pause. One peer can cause 30 s of backlog in a process's lifetime.
+
+**Tests.** `TestPeerWithOnlyKnownRevocationsCausesNoBacklog`, `TestLaterPageBeginsABacklogThatAnyPeerCanEnd`, `TestSmallerPoolWithUnknownRevocationsCausesABacklog`, `TestBacklogsOfOnePeerHaveATotalLimit`.
+
+**Cost.** A running node that falls more than one page behind a bulk revocation takes no entry until it has caught up. A page of known revocations from a smaller pool begins no backlog, although a later page may have unknown ones.
