@@ -28,8 +28,21 @@ func ParseCursor(text string) (cursor Cursor, err error) {
 // String returns POSITION:CHAIN_HASH.
 func (c Cursor) String() string { return fmt.Sprintf("%d:%s", c.Position, c.ChainHash) }
 
+// CursorConflictError has entry.CodeNoQuorum. It reports that a signed head has another record at a cursor's position.
+// A restore has abandoned one of the two histories, and only a majority can show which.
+type CursorConflictError struct {
+	Err *entry.Error
+}
+
+// Error implements error.
+func (e *CursorConflictError) Error() string { return e.Err.Error() }
+
+// Unwrap returns Err.
+func (e *CursorConflictError) Unwrap() error { return e.Err }
+
 // CheckCursor fails with entry.CodeChainMismatch if a majority shows that the shard's chain lacks cursor.
 // Unlike CheckReceipt, it succeeds without a majority if the latest signed head has it.
+// If that head has another record there, the error is a *CursorConflictError.
 func (c *Client) CheckCursor(ctx context.Context, shard entry.ShardName, cursor Cursor) error {
 	head, isConfirmed, err := c.GetHead(ctx, shard, 0)
 	if err != nil {
@@ -39,6 +52,8 @@ func (c *Client) CheckCursor(ctx context.Context, shard entry.ShardName, cursor 
 	switch {
 	case entry.GetCode(err) != entry.CodeChainMismatch:
 		return err
+	case !isConfirmed && cursor.Position > 0 && cursor.Position <= head.Size:
+		return &CursorConflictError{entry.Errorf(entry.CodeNoQuorum, "a replica of %s has another record than the entry %s, as after a restore, and no majority answers", shard, cursor)}
 	case !isConfirmed:
 		return entry.Errorf(entry.CodeNoQuorum, "the reachable replicas of %s lack the entry %s, and no majority answers", shard, cursor)
 	}

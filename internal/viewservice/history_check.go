@@ -2,6 +2,7 @@ package viewservice
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -21,7 +22,8 @@ type HistoryCheck struct {
 	accepted sync.Map
 }
 
-// checkView fails if a majority shows that the shard lacks the record in header. A view of 9733fbdfae7e sends no header.
+// checkView fails if a majority shows that the shard lacks the record in header, or if the latest signed head has
+// another record at its position. A view of 9733fbdfae7e sends no header.
 func (h *HistoryCheck) checkView(ctx context.Context, c *Client, view viewShard, header string) error {
 	if h == nil || header == "" {
 		return nil
@@ -39,7 +41,10 @@ func (h *HistoryCheck) checkView(ctx context.Context, c *Client, view viewShard,
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	switch err := c.Log.CheckCursor(ctx, view.shard, cursor); {
+	err = c.Log.CheckCursor(ctx, view.shard, cursor)
+	switch _, isConflict := errors.AsType[*client.CursorConflictError](err); {
+	case isConflict:
+		return err
 	case entry.GetCode(err) == entry.CodeChainMismatch:
 		return entry.Errorf(entry.CodeChainMismatch, "it has the entry %s, which shard %s lacks, as after a restore; restart the view", cursor, view.shard)
 	case err != nil && entry.GetCode(err) != entry.CodeNoQuorum && !h.AllowsOutage:

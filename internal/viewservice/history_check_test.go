@@ -2,9 +2,11 @@ package viewservice
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
@@ -48,4 +51,48 @@ func TestAnswerFromAnAbandonedHistoryIsRejected(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkCursorsBesideLoneReplica returns the result of checkView for each of cursors, while only one replica answers, with log.
+func checkCursorsBesideLoneReplica(t *testing.T, cluster *fakecluster.Cluster, log *logtest.Log, cursors ...client.Cursor) []error {
+	views := &Client{Log: cluster.NewClient(cluster.Country.AdminSigner), Timeout: 2 * time.Minute}
+	cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+	cluster.Nodes[0].SetBehavior(fakecluster.Behavior{Log: log, IsIsolated: true})
+	// Each check first waits for a majority, so they run concurrently.
+	var group sync.WaitGroup
+	results := make([]error, len(cursors))
+	for index, cursor := range cursors {
+		group.Go(func() {
+			results[index] = (&HistoryCheck{AllowsOutage: true}).checkView(t.Context(), views, viewShard{"view", fakecluster.Shard}, cursor.String())
+		})
+	}
+	group.Wait()
+	return results
+}
+
+func TestAnswerFromAnAbandonedHistoryIsRejectedWithoutAMajority(t *testing.T) {
+	testutil.SkipIfShort(t)
+	cluster := fakecluster.Start(t, 3)
+	commonSize := cluster.Log.GetPosition()
+	for range 5 {
+		cluster.Log.Admin.AppendEvent("scan", "container", "{}")
+	}
+	recovered := cluster.Log.Recover(commonSize, 1)
+	size := recovered.Admin.AppendEvent("customs_hold", "container", "{}")
+	replicaLog := recovered.Fork(size)
+	recovered.Admin.AppendEvent("scan", "container", "{}")
+	getCursor := func(log *logtest.Log, position uint64) client.Cursor {
+		return client.Cursor{Position: position, ChainHash: log.GetChainHash(position)}
+	}
+	results := checkCursorsBesideLoneReplica(t, cluster, replicaLog,
+		getCursor(recovered, size), getCursor(recovered, size+1), getCursor(cluster.Log, size), getCursor(cluster.Log, size+1))
+	current, aheadOfReplica, abandoned, abandonedAheadOfReplica := results[0], results[1], results[2], results[3]
+	testutil.RequireNoError(t, current)
+	testutil.RequireNoError(t, aheadOfReplica)
+	testutil.RequireCode(t, abandoned, entry.CodeNoQuorum)
+	var failure error
+	if abandonedAheadOfReplica == nil {
+		failure = errors.New("the answer of an abandoned history that is longer than the replica's is accepted")
+	}
+	testutil.ExpectFailure(t, "longer than the replica's is accepted", failure)
 }
