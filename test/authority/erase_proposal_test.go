@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -84,4 +85,21 @@ func TestSubmitReportsAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T) {
 	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); !strings.Contains(err.Error(), "customs_hold.vet") || strings.Contains(err.Error(), "police") {
 		t.Errorf("err = %v, expected a report of only the hold before the tombstone", err)
 	}
+}
+
+func TestTombstoneIsRefusedForAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T) {
+	f := startInitialLevelFixture(t)
+	f.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/rtm")
+	proposal := testutil.Must(client.LoadProposal(f.signAsRoot("erase", "nl/rtm", "--key", "box")))
+	var failure error
+	_, err := f.Client.SubmitCheckedProposal(t.Context(), proposal, nil, func() []client.Result {
+		f.MustRun(`{"key":"box","type":"customs_hold.vet"}`, "append", "nl/rtm")
+		results := f.Client.SubmitProposal(t.Context(), proposal)
+		if results[0].Outcome == client.Saved {
+			failure = errors.New("the tombstone is saved after the hold")
+		}
+		return results
+	})
+	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
+	testutil.ExpectFailure(t, "the tombstone is saved after the hold", failure)
 }
