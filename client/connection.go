@@ -117,6 +117,10 @@ func (s *sender) replaceStalledConnection() error {
 			successor.Close()
 		}
 	case err != nil:
+		// No caller awaits these attempts, and the Writer cannot change its shard while they are in flight.
+		if s.pipeline.isStalled && s.pipeline.hasAllNumberedResults() {
+			stalled.Close()
+		}
 		return err
 	case s.connection == nil:
 		s.useConnection(successor)

@@ -165,6 +165,10 @@ func (p *pipeline) listWaitingTargets() (targets []uint64) {
 	return targets
 }
 
+func (p *pipeline) hasAllNumberedResults() bool {
+	return !slices.ContainsFunc(p.numbered, func(e *pendingEntry) bool { return !e.hasResult() })
+}
+
 func (p *pipeline) isWindowFull() bool { return p.inFlightCount >= p.window.getLimit() }
 
 // startSession replaces the session. There must be no numbered entries.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -152,7 +151,7 @@ func (s *sender) leaveFailedCountry() {
 // The caller holds the mutex, which this releases meanwhile.
 func (s *sender) leaveCountryForOpenPort() bool {
 	p := &s.pipeline
-	if !p.isInCountry || p.lastFailure == nil || p.inFlightCount > 0 || slices.ContainsFunc(p.numbered, func(e *pendingEntry) bool { return !e.hasResult() }) {
+	if !p.isInCountry || p.lastFailure == nil || p.inFlightCount > 0 || !p.hasAllNumberedResults() {
 		return false
 	}
 	s.mutex.Unlock()

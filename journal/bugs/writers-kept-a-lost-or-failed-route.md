@@ -16,6 +16,9 @@ shard it moves to an open port once each numbered entry has its result. An unkno
 The TypeScript writer follows the same rules, and its client refreshes the registry before it reports that all replicas are faulty.
 The proxy resolves a condition only for an open port. A node's `unknown_shard` for a shard that the registry lists is now `unavailable`.
 
+An independent model-run test of that fix paused all nodes of the country's shard. An expired entry then stayed in flight on the silent connection, which kept the Go Writer from changing its shard.
+It now closes a stalled connection once no other replica answers and each numbered entry has its result (`TestIdleWriterLeavesASilentCountryShardForItsOpenPort`).
+
 **Tests.** `test/split/stale_route_test.go`, `stale_route.test.ts`, `TestProxySavesAKeyedConditionOfAPortWithoutAShard` and `TestNodeThatLacksARegisteredShardIsUnavailable`.
 
 **Cost.** After a failure in the country's shard, a writer asks the port whether it is open. The append that meets the failure still fails.

@@ -47,3 +47,24 @@ func TestIdleWriterLeavesACountryShardWithoutAMajorityForItsOpenPort(t *testing.
 		return err == nil && receipt.Shard == port
 	})
 }
+
+func TestIdleWriterLeavesASilentCountryShardForItsOpenPort(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1})
+	registry := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl"))
+	healthy := f.GetNode(registry.ListReplicaNodes("nl/_registry")[0].Name)
+	silent := f.Nodes[1-slices.Index(f.Nodes, healthy)]
+	if registry.ListReplicaNodes(country)[0].Name == healthy.Name {
+		f.MustRun("", "shard", "move", "nl", "--from", healthy.Name, "--to", silent.Name)
+	}
+	writer := f.openWriter(f.Client)
+	f.requireSavedIn(country, writer)
+	f.MustRun("", "shard", "create", "NLAMS", "--nodes", healthy.Name)
+	testutil.RequireNoError(t, silent.Pause())
+	defer func() { testutil.RequireNoError(t, silent.Resume()) }()
+	harness.WaitUntil(t, "the Writer saves in the port", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		receipt, err := writer.Append(ctx, entry.NewEvent("scanned", []byte("box"), nil))
+		return err == nil && receipt.Shard == port
+	})
+}
