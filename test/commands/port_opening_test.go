@@ -264,7 +264,15 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 	sum := countryPosition + cluster.AppendVerbatim("nl/ams", entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))
 	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", release.Key, countryPosition)
 	testutil.RequireNoError(t, err)
-	// Level 1 admits no condition on a GS1 identifier.
+	// Level 1 judges only those conditions on a GS1 identifier that no concurrent event can make true.
+	for _, lastPosition := range []uint64{0, countryPosition} {
+		_, err := writer.AppendIf(ctx, lastPosition, release)
+		if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != sum {
+			t.Errorf("at level 1, condition %d failed with position %d, expected %d", lastPosition, entry.AsError(err).LastPosition, sum)
+		}
+	}
+	_, err = writer.AppendIf(ctx, sum, release)
+	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
 	cluster.MustRun("", "upgrade", "finalize", "nl")
 	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {
 		_, err := writer.AppendIf(ctx, lastPosition, release)
