@@ -14,3 +14,6 @@ The race in `TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling` no
 
 **Cost.** Such conditions need `upgrade finalize`. An event that was erased before any replica indexed it is still missed, since only a hash of its spelling remains;
 `TestConditionCountsAnUnlistedSpellingThatWasErasedBeforeItsIndex` is expected to fail.
+
+**A bug of this fix.** A model-run review found that it also refused the impossible position with which an outbox uses up the sequence number of a port's false condition.
+That entry stayed queued, with an unknown outcome, until `upgrade finalize`. The replica now judges that position (`TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings`).

@@ -264,17 +264,7 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 	sum := countryPosition + cluster.AppendVerbatim("nl/ams", entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))
 	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", release.Key, countryPosition)
 	testutil.RequireNoError(t, err)
-	// Level 1 judges only those conditions on a GS1 identifier that no concurrent event can make true.
-	for _, lastPosition := range []uint64{0, countryPosition} {
-		_, err := writer.AppendIf(ctx, lastPosition, release)
-		if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != sum {
-			t.Errorf("at level 1, condition %d failed with position %d, expected %d", lastPosition, entry.AsError(err).LastPosition, sum)
-		}
-	}
-	_, err = writer.AppendIf(ctx, sum, release)
-	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
-	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {
+	requireFailure := func(lastPosition uint64) {
 		_, err := writer.AppendIf(ctx, lastPosition, release)
 		if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != sum {
 			t.Errorf("condition %d failed with position %d, expected %d", lastPosition, entry.AsError(err).LastPosition, sum)
@@ -283,6 +273,15 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 		if result := cluster.Run(line, "append", "nl/ams", "--outbox-directory", t.TempDir()); !strings.Contains(result.Stdout, fmt.Sprintf(`"last_position":%d,`, sum)) {
 			t.Errorf("expected a refusal with position %d: %s", sum, result)
 		}
+	}
+	// Level 1 judges only those conditions on a GS1 identifier that no concurrent event can make true.
+	requireFailure(0)
+	requireFailure(countryPosition)
+	_, err = writer.AppendIf(ctx, sum, release)
+	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {
+		requireFailure(lastPosition)
 	}
 	testutil.Must(writer.AppendIf(ctx, sum, release))
 }

@@ -160,8 +160,9 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 			return false
 		case spellingErr != nil:
 			refuseAll([]*attempt{pending}, entry.AsError(spellingErr))
-		case pending.condition.ObservedPosition > pending.condition.LastPosition:
+		case pending.condition.ObservedPosition > pending.condition.LastPosition || pending.condition.LastPosition >= math.MaxInt64:
 			// No concurrent event makes the condition true, and a resend of a saved entry needs its receipt.
+			// An outbox sends math.MaxInt64 for a condition that the country's shard has already shown to be false.
 			return false
 		default:
 			refuseAll([]*attempt{pending}, entry.Errorf(entry.CodeUnsupportedVersion,
