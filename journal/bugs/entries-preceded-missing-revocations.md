@@ -10,7 +10,7 @@
 A resend of a saved entry is answered before that.
 
 With only that fix, the case passed once and failed once on a saturated machine. By reading, a restarted node takes entries while it is still copying a peer's pool, 1,024 at a time.
-It now answers `not_ready` while any page of a peer shows that it lacks revocations. A first version did so only from the first page, and [stopped shards needlessly](slow-node-stopped-all-shards.md).
+It now answers `not_ready` while any page of a peer shows that it lacks revocations. A first version did so only from the first page, and [could stop shards needlessly](slow-node-stopped-all-shards.md).
 
 **Tests.** `TestNoEntryPrecedesARevocationThatEndsALiveGrant`, `TestNoEntryIsTakenWhileThePoolHasABacklog`, `TestLaterPageBeginsABacklogThatAnyPeerCanEnd`.
 

@@ -1,8 +1,8 @@
-# One slow node stopped all shards
+# One slow node could stop all shards
 
-**Found by** an independent model-run test of the fix for [entries that preceded revocations](entries-preceded-missing-revocations.md). No release has it.
+**Found by** an independent model-run reading of the fix for [entries that preceded revocations](entries-preceded-missing-revocations.md). No release has it.
 
-**Symptom.** A country had 4,000 revocations. When a spare node with a link of 1 Mbit/s started, the healthy nodes refused appends with `not_ready`.
+**Symptom.** By reading, a slow peer with more than one page of revocations could make healthy nodes answer `not_ready` for 30 s. Four runs with 4,000 revocations and a link of at most 1 Mbit/s did not show it.
 
 **Cause.** A node took no entry from its first page of a peer until that peer's last, even if it already had every revocation on them.
 
