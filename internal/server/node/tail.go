@@ -24,12 +24,30 @@ func (n *Node) newTailUploader(hosted *hostedShard) *archive.UploaderGroup {
 	return archive.NewUploaderGroup(archive.Config{
 		Location: archive.Location{Bucket: n.objects, Shard: hosted.GetName(), ShardID: hosted.GetStore().GetShardID()},
 		Store:    hosted.GetStore(), GetHead: hosted.GetHead, ConfirmPosition: hosted.ConfirmPosition,
-		VerifyHead:      func(head proof.Head) error { return n.registry.GetVersion().VerifyHead(hosted.GetName(), head) },
-		IsLeader:        hosted.LeadsShard,
+		VerifyHead: func(head proof.Head) error { return n.registry.GetVersion().VerifyHead(hosted.GetName(), head) },
+		IsLeader:   hosted.LeadsShard, Registry: n.newTailRegistry(hosted.GetName()),
 		ErasureInterval: n.env.ErasureDeadline / compaction.CyclesPerDeadline, Logger: n.logger.With("shard", hosted.GetName()),
 	}, func(ctx context.Context, store objectstore.Bucket) error {
 		return n.checkOwnershipOf(ctx, hosted, store)
 	})
+}
+
+// newTailRegistry returns archive.Config.Registry for the shard called name.
+func (n *Node) newTailRegistry(name entry.ShardName) *archive.Registry {
+	if name.IsRegistry() {
+		return nil
+	}
+	state := n.registry.GetVersion().State
+	return &archive.Registry{
+		Name: state.GetName(), ID: getRegistryID(state), GetChainHash: n.registry.GetStore().GetChainHash,
+		GetPosition: func() uint64 { return n.registry.GetVersion().GetPosition() },
+		FindUploaders: func() *archive.UploaderGroup {
+			if hosted := n.findRegistryReplica(); hosted != nil {
+				return hosted.tail
+			}
+			return nil
+		},
+	}
 }
 
 // listTailProblems leaves a store with another owner to history.Archive.

@@ -1,28 +1,95 @@
 package recovery
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
-// The store has the registry from before a move, because its uploader is independent of the shard's.
-func TestRewriteAfterAMoveKeepsTheStoredReceiptsRestorable(t *testing.T) {
-	t.Parallel()
-	const storedPosition = 10
+// movedShard has stored records, and a replica set that the stored registry lacks.
+type movedShard struct {
+	owner, registryOwner *archivingNode
+	// onWait is called whenever owner has found the stored registry behind.
+	onWait func()
+}
+
+func startMovedShard(t *testing.T, storedPosition uint64) *movedShard {
 	history, bucket := appendEventsThrough(logtest.NewLog(t), storedPosition), uploadHistories(t)
-	owner, storedRegistry := startArchivingNode(t, history, bucket), history.Country.GetRegistry()
-	owner.storeThrough(storedPosition)
-	testutil.RequireNoError(t, owner.uploader.UploadThrough(t.Context(), storedPosition))
+	registry := history.Country.Registry
+	s := &movedShard{registryOwner: startArchivingNode(t, registry, bucket)}
+	s.storeRegistry(t)
+	s.owner = startArchivingNodeWithRegistry(t, history, bucket, &archive.Registry{
+		Name: registry.Name, ID: registry.ID, GetPosition: func() uint64 { return history.Country.GetRegistry().GetPosition() },
+		GetChainHash: func(position uint64) (entry.Hash, error) { return registry.GetChainHash(position), nil },
+		FindUploaders: func() *archive.UploaderGroup {
+			s.onWait()
+			return nil
+		},
+	})
+	s.owner.storeThrough(storedPosition)
+	testutil.RequireNoError(t, s.owner.uploader.UploadThrough(t.Context(), storedPosition))
 
 	node, signer := logtest.NewNode("nl", 98, "other.invalid:7400")
 	history.Country.Configure(entry.PutNode{Node: node}, entry.AddReplicaSet{Shard: history.Name, Nodes: []uint16{node.Number}, StartPosition: storedPosition})
 	history.Country.NodeSigners = []*entry.Signer{signer}
-	owner.storeThrough(history.Admin.EraseEvent("key", 5, 0))
-	testutil.RequireNoError(t, owner.uploader.EraseThrough(t.Context(), history.GetPosition()))
+	return s
+}
 
-	_, err := FindStoredHistory(t.Context(), storedRegistry, history.Name, startRestoredNode(t, history, 0, bucket).shard, nil)
-	testutil.ExpectFailure(t, "--accept-loss-after nl/rtm=0", err)
+func (s *movedShard) storeRegistry(t *testing.T) {
+	n := s.registryOwner
+	position := n.history.GetPosition()
+	testutil.RequireNoError(t, errors.Join(n.shard.Append(n.history.GetBatch(n.shard.GetPosition()+1, position)), n.shard.Sync(position, nil)))
+	testutil.RequireNoError(t, n.uploader.UploadThrough(t.Context(), position))
+}
+
+// runUntilWait returns the error of run, whose context ends when it first waits for the registry.
+func (s *movedShard) runUntilWait(t *testing.T, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	s.onWait = cancel
+	return run(ctx)
+}
+
+func TestRewriteAfterAMoveKeepsTheStoredReceiptsRestorable(t *testing.T) {
+	t.Parallel()
+	const storedPosition = 10
+	s := startMovedShard(t, storedPosition)
+	history, bucket := s.owner.history, s.owner.objects
+	storedRegistry := history.Country.Registry.Fork(s.registryOwner.shard.GetPosition()).CopyVerifier().GetRegistry()
+	s.owner.storeThrough(history.Admin.EraseEvent("key", 5, 0))
+	eraseTail := func(ctx context.Context) error { return s.owner.uploader.EraseThrough(ctx, history.GetPosition()) }
+	if s.runUntilWait(t, eraseTail) == nil {
+		t.Error("EraseThrough succeeded before the store had the registry")
+	}
+	_, err := FindStoredHistory(t.Context(), storedRegistry, history.Name, startRestoredNode(t, history, 0, bucket).shard, new(uint64(storedPosition)))
+	testutil.RequireNoError(t, err)
+
+	s.onWait = func() { s.storeRegistry(t) }
+	testutil.RequireNoError(t, eraseTail(t.Context()))
+	if restored := testutil.Must(restoreFromStore(t, history, bucket, nil)); restored.shard.GetPosition() != history.GetPosition() {
+		t.Errorf("the store restores through position %d, expected %d", restored.shard.GetPosition(), history.GetPosition())
+	}
+}
+
+func TestSegmentsAndTombstonesWaitForTheStoredRegistry(t *testing.T) {
+	t.Parallel()
+	const storedPosition = 10
+	s := startMovedShard(t, storedPosition)
+	uploader := s.owner.uploader
+	for name, run := range map[string]func(context.Context) error{
+		"a new segment":       func(ctx context.Context) error { return uploader.PrepareObject(ctx, storedPosition, false) },
+		"a rewritten segment": func(ctx context.Context) error { return uploader.PrepareObject(ctx, storedPosition, true) },
+		"StoreThrough":        func(ctx context.Context) error { return uploader.StoreThrough(ctx, storedPosition) },
+	} {
+		names := listObjectNames(t, s.owner.objects, "heads/")
+		if err := s.runUntilWait(t, run); !errors.Is(err, context.Canceled) || !slices.Equal(listObjectNames(t, s.owner.objects, "heads/"), names) {
+			t.Errorf("%s did not wait for the registry: %v", name, err)
+		}
+	}
 }

@@ -29,11 +29,16 @@ type archivingNode struct {
 }
 
 func startArchivingNode(t *testing.T, history *logtest.Log, bucket objectstore.Bucket) *archivingNode {
+	return startArchivingNodeWithRegistry(t, history, bucket, nil)
+}
+
+func startArchivingNodeWithRegistry(t *testing.T, history *logtest.Log, bucket objectstore.Bucket, registry *archive.Registry) *archivingNode {
 	n, returnTrue := &archivingNode{testNode: startRestoredNode(t, history, 0, bucket)}, func(context.Context) bool { return true }
 	n.uploader = archive.NewUploader(archive.Config{
 		Location: archive.Location{Bucket: bucket, Shard: history.Name, ShardID: history.ID}, Store: n.shard, Logger: slog.New(slog.DiscardHandler),
 		VerifyHead:      func(head proof.Head) error { return history.Country.GetRegistry().VerifyHead(history.Name, head) },
 		CheckOwnership:  func(context.Context) error { return nil },
+		Registry:        registry,
 		ConfirmPosition: func(context.Context) (uint64, error) { return n.shard.GetPosition(), nil },
 		GetHead: func() (uint64, []byte) {
 			head := history.SignHead(n.shard.GetPosition())

@@ -17,9 +17,10 @@ type UploaderGroup struct {
 // NewUploaderGroup is NewUploader for a config.Bucket with any number of stores. checkOwnership replaces config.CheckOwnership.
 func NewUploaderGroup(config Config, checkOwnership func(ctx context.Context, store objectstore.Bucket) error) *UploaderGroup {
 	g := &UploaderGroup{bucket: config.Bucket}
-	for _, store := range objectstore.ListStores(g.bucket) {
+	for index, store := range objectstore.ListStores(g.bucket) {
 		config.Bucket, config.CheckOwnership = store, func(ctx context.Context) error { return checkOwnership(ctx, store) }
 		g.uploaders = append(g.uploaders, NewUploader(config))
+		g.uploaders[index].storeIndex = index
 	}
 	if len(g.uploaders) > 1 {
 		g.uploaders[0].other, g.uploaders[1].other = g.uploaders[1], g.uploaders[0]

@@ -340,6 +340,8 @@ func (r *round) findSuccessors(listed chunk) (successors []chunk, isObsolete boo
 
 // deleteObsoleteObjects deletes the earlier starts, and each chunk whose records are in segments or in later chunks that it has read back.
 func (r *round) deleteObsoleteObjects(ctx context.Context) error {
+	// checkedCount is the number of r.verifiedNames whose heads the stored registry is known to verify.
+	checkedCount := 0
 	for _, listed := range slices.Concat(r.chunks, r.damaged) {
 		successors, isObsolete := r.findSuccessors(listed)
 		if !isObsolete {
@@ -349,6 +351,12 @@ func (r *round) deleteObsoleteObjects(ctx context.Context) error {
 			return err
 		} else if !areIntact {
 			return errChunkIsDamaged
+		}
+		if checkedCount < len(r.verifiedNames) {
+			if err := r.waitForRegistry(ctx); err != nil {
+				return err
+			}
+			checkedCount = len(r.verifiedNames)
 		}
 		if err := r.config.Bucket.Delete(ctx, listed.Name); err != nil {
 			return fmt.Errorf("delete %s: %w", listed.Name, err)

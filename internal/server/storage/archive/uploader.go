@@ -54,7 +54,9 @@ type Config struct {
 	// GetHead returns the newest majority-signed head.
 	GetHead    func() (size uint64, note []byte)
 	VerifyHead func(proof.Head) error
-	IsLeader   func() bool
+	// Registry is nil for the registry itself.
+	Registry *Registry
+	IsLeader func() bool
 	// ConfirmPosition succeeds once the replica has applied every acknowledged entry.
 	ConfirmPosition func(context.Context) (uint64, error)
 	// ErasureInterval is the time between two rounds that read every tail object and apply the tombstones to it.
@@ -86,6 +88,8 @@ type Status struct {
 // is taken after a slot, and is never held during I/O.
 type Uploader struct {
 	config Config
+	// storeIndex is the index in the UploaderGroup.
+	storeIndex int
 	// other is the Uploader of the second store, or nil.
 	other *Uploader
 	// fullChunkBytes is the constant, except in tests.
@@ -332,7 +336,10 @@ func (u *Uploader) StoreThrough(ctx context.Context, position uint64) error {
 			return nil
 		})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return u.waitForRegistry(ctx)
 }
 
 func (r *round) uploadThrough(ctx context.Context, position uint64) error {
@@ -411,6 +418,9 @@ func (u *Uploader) waitForHead(ctx context.Context, position uint64) (proof.Head
 
 func (u *Uploader) storeSegmentHead(ctx context.Context, lastPosition uint64) error {
 	head, err := u.waitForHead(ctx, lastPosition)
+	if err == nil {
+		err = u.waitForRegistry(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -423,12 +433,16 @@ func (u *Uploader) PrepareObject(ctx context.Context, lastPosition uint64, isRew
 	position := u.config.Store.GetPosition()
 	switch lacksTombstone := u.mayHaveTombstone(u.GetStatus().Position, position); {
 	case isRewrite && lacksTombstone:
-		return u.runRound(ctx, u.uploadSlot, func(r *round) error {
+		err := u.runRound(ctx, u.uploadSlot, func(r *round) error {
 			_ = r.advanceStart(ctx) // It may need the object that is being replaced.
 			return r.appendThrough(ctx, position)
 		})
+		if err != nil {
+			return err
+		}
+		fallthrough
 	case isRewrite:
-		return nil
+		return u.waitForRegistry(ctx) // It verifies the head of the tombstones.
 	case lacksTombstone:
 		if err := u.uploadWithoutCleanup(ctx, position); err != nil {
 			return err
