@@ -94,6 +94,9 @@ func (n *Node) eraseAbandoned(ctx context.Context, hosted *hostedShard) (uint64,
 		}
 	}
 	progress.head, progress.position = head, position
+	if hosted.GetStore().GetSalvagedPosition() > 0 {
+		return 0, errors.New("it has records that a salvage has set aside; save its disk and replace it")
+	}
 	return head.Size, nil
 }
 

@@ -64,7 +64,7 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 		if successors = slices.DeleteFunc(successors, isIncomplete); len(successors) < requiredCount {
 			continue
 		}
-		matchCount, err := f.countMatchingReplicas(ctx, hosted.GetName(), applied, successors)
+		matchCount, err := f.countCompleteCopies(ctx, hosted, applied, successors, requiredCount)
 		if matchCount < requiredCount || hosted.GetApplied().Position != applied.Position {
 			recordDivergence(err)
 			continue
@@ -77,6 +77,22 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 	}
 	f.health.recordProblem(f.logger, problemFormerReplicaFork, divergence)
 	return nil
+}
+
+// countCompleteCopies is countMatchingReplicas for all records of hosted, including those that a salvage has set aside.
+// It also reports a divergence if fewer than requiredCount nodes are shown to hold these.
+func (n *Node) countCompleteCopies(ctx context.Context, hosted *hostedShard, applied shard.Receipt, nodes []entry.Node, requiredCount int) (matchCount int, divergence error) {
+	matchCount, divergence = n.countMatchingReplicas(ctx, hosted.GetName(), applied, nodes)
+	for _, end := range hosted.GetStore().ListSalvagedEnds() {
+		if matchCount < requiredCount {
+			break
+		}
+		count, err := n.countMatchingReplicas(ctx, hosted.GetName(), shard.Receipt{Position: end.Position, ChainHash: end.ChainHash}, nodes)
+		if matchCount = min(matchCount, count); count < requiredCount {
+			divergence = errors.Join(fmt.Errorf("the former replica of %s has set aside records up to position %d, which its successors may lack", hosted.GetName(), end.Position), err)
+		}
+	}
+	return matchCount, divergence
 }
 
 // countMatchingReplicas returns how many of nodes have applied.ChainHash at applied.Position. divergence

@@ -248,6 +248,17 @@ func (s *ShardStore) ReadRetainedEnd() batch.Anchor {
 	return end
 }
 
+// ListSalvagedEnds returns the last record of GetSalvagedLog and ReadRetainedEnd, if they have one. A chain hash that is damaged is zero.
+func (s *ShardStore) ListSalvagedEnds() []batch.Anchor {
+	ends := []batch.Anchor{s.ReadRetainedEnd()}
+	if salvaged := s.GetSalvagedLog(); salvaged != nil {
+		position := salvaged.GetLocalRange().To
+		chainHash, _ := salvaged.GetChainHash(position)
+		ends = append(ends, batch.Anchor{Position: position, ChainHash: chainHash})
+	}
+	return slices.DeleteFunc(ends, func(end batch.Anchor) bool { return end.Position == 0 })
+}
+
 func (s *shardState) getSalvagedPosition() uint64 {
 	if s.Prefix != nil && s.Log.Base == 0 {
 		return max(s.RetainedPosition, s.Prefix.Position)
