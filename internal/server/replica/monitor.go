@@ -133,6 +133,14 @@ func (m *Monitor) GetPeer(node NodeID) Peer {
 	return Peer{}
 }
 
+// isConnected reports whether another node has sent a ping since its last disconnect.
+func (m *Monitor) isConnected(node NodeID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.peers[node]
+	return node != m.self && peer != nil && peer.isConnected
+}
+
 func (m *Monitor) isDeclining() bool { return m.declinesLeadership || m.slowness.isHeld }
 
 // GetLatestTime returns the earliest time, in Unix microseconds, that the clocks of a majority of nodes have not

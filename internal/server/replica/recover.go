@@ -13,6 +13,10 @@ import (
 // recoveryTimeout bounds each of the two rounds of a recovery.
 const recoveryTimeout = 3 * time.Second
 
+// suspicionTimeout is the part of a round in which a recovery waits for a node that is connected but counts as dead.
+// The Monitor's timeout suits elections, and a loaded node exceeds it.
+const suspicionTimeout = 2 * time.Second
+
 // recoveryAttempt first queries the live replicas, which changes nothing. If that shows recovery to
 // be needed and possible here, and the review passes, it freezes them, so that the old generation
 // cannot resume, and checks their frozen state again.
@@ -114,7 +118,19 @@ func (c *reportCollector) listSilentNodes() []NodeID {
 	})
 }
 
+// awaitsSuspectedNode reports whether the recovery would be refused for a node that may still answer in this round.
+func (c *reportCollector) awaitsSuspectedNode() bool {
+	request := &c.recovery.request
+	return c.now.Monotonic < c.recovery.deadline-recoveryTimeout+suspicionTimeout &&
+		slices.ContainsFunc(listNodesOnce(c.listQuorumNodes(), request.FormerNodes), func(node NodeID) bool {
+			return c.answers[node] == nil && !slices.Contains(request.LostNodes, node) && c.config.Monitor.isConnected(node)
+		})
+}
+
 func (r *Replica) evaluateRecovery() {
+	if r.reports.awaitsSuspectedNode() {
+		return
+	}
 	// Without a log, the generation starts from the applied state, which must be final and durable.
 	if len(r.reports.listSilentNodes()) > 0 || r.snapshot != nil || !r.hasLog() && (r.pipeline.outstandingCount > 0 || r.isAppliedUnstored) {
 		return
