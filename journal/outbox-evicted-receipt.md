@@ -12,3 +12,6 @@ It still withdraws those that a restore has lost, since later receipts do not vo
 **Tests.** `TestOutboxWithAnEvictedReceiptAppendsWhileTheStoreIsDown` and `TestLaterReceiptsDoNotVouchForOneThatCouldNotBeChecked`.
 
 **Cost.** During the outage, a run waits half its timeout for the proof, and again each minute. An entry that a restore lost meanwhile is appended again after later ones.
+
+**A race in the test.** On a starved core, the node sometimes still proved the receipt after the store was gone, so the right answer was `saved` and the test failed. Which background read
+had left the records in memory was not traced. The test now restarts the node without the store, and asserts the same.

@@ -24,7 +24,11 @@ func TestOutboxWithAnEvictedReceiptAppendsWhileTheStoreIsDown(t *testing.T) {
 	first := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("first", 1), "append", shard, "--outbox-directory", outbox))
 	appendSegment(t, cluster)
 	waitUntilEvicted(t, cluster.Nodes...)
+	// A running node may still have the evicted records in memory.
+	cluster.Nodes[0].Stop()
 	testutil.RequireNoError(t, os.Rename(store, offline))
+	cluster.MustStart(cluster.Nodes[0])
+	cluster.MustRun(harness.FormatEvents("restarted", 1), "append", shard)
 
 	// The first line's receipt cannot be proved, and the second line is saved regardless.
 	grown := harness.FormatEvents("first", 2)
