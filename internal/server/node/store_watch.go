@@ -15,7 +15,7 @@ func (n *Node) runStoreWatch(ctx context.Context) {
 	if !n.mayBeSuperseded() {
 		return
 	}
-	_ = objectstore.RunOnEachStore(n.objects, func(_ int, store objectstore.Bucket) error {
+	_ = objectstore.RunOnEachStore(n.objects, func(storeIndex int, store objectstore.Bucket) error {
 		var previous *objectstore.Ownership
 		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, ownerPollInterval) {
 			ownership, err := storage.ReadStoreOwnership(ctx, store)
@@ -26,6 +26,9 @@ func (n *Node) runStoreWatch(ctx context.Context) {
 			if previous != nil && ownership != *previous {
 				for _, hosted := range n.listShards() {
 					hosted.requestStoreVerification()
+					if ownership.ShowsLossOf(*previous) {
+						hosted.tail.ReportReplacement(storeIndex)
+					}
 				}
 			}
 			previous = &ownership

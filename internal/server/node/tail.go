@@ -61,9 +61,13 @@ func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
 }
 
 func listStoreProblems(storeName string, status archive.Status) (problems []*api.Problem) {
-	if max(status.Age, status.UnverifiedAge) > maxArchiveAge {
+	if max(status.Age, status.UnverifiedAge) > maxArchiveAge || status.IsRefilling {
 		message := fmt.Sprintf("%s has lacked the records after position %d for %s, so the loss of all disks would lose them", storeName, status.Position, status.Age.Round(time.Second))
-		if status.Age <= maxArchiveAge {
+		switch {
+		case status.Age > maxArchiveAge:
+		case status.IsRefilling:
+			message = storeName + " has been emptied or replaced, and may still lack records that it had"
+		default:
 			message = fmt.Sprintf("%s or the shard's history changed %s ago, and the replica has not yet verified its records", storeName, status.UnverifiedAge.Round(time.Second))
 		}
 		if status.Err != nil {

@@ -69,6 +69,11 @@ func (g *UploaderGroup) RequestVerification() {
 	}
 }
 
+// ReportReplacement is Uploader.ReportReplacement for the store with storeIndex.
+func (g *UploaderGroup) ReportReplacement(storeIndex int) {
+	g.uploaders[storeIndex].ReportReplacement()
+}
+
 // StoreThrough is Uploader.StoreThrough.
 func (g *UploaderGroup) StoreThrough(ctx context.Context, position uint64) error {
 	return g.runOnEach(func(u *Uploader) error { return u.StoreThrough(ctx, position) })

@@ -82,3 +82,23 @@ func TestChunksDoNotWaitForSegmentsThatTheOtherStoreBlocks(t *testing.T) {
 	group.uploaders[1].uploadErr = objectstore.ErrUnclaimed
 	testutil.RequireNoError(t, group.uploaders[0].StoreThrough(t.Context(), position))
 }
+
+func TestReplacedStoreIsReportedUntilItHasItsRecordsAgain(t *testing.T) {
+	r := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t))
+	position := r.appendEvents(10)
+	requireRefilling := func(expected bool) {
+		t.Helper()
+		if status := r.GetStatus(); status.IsRefilling != expected {
+			t.Fatalf("the status is %+v, expected IsRefilling to be %t", status, expected)
+		}
+	}
+	testutil.RequireNoError(t, r.UploadThrough(t.Context(), position))
+	requireRefilling(false)
+	r.bucket.objects = newMarkedBucket(t).objects
+	r.ReportReplacement()
+	requireRefilling(true)
+	testutil.RequireNoError(t, r.maintainIfDue(t.Context()))
+	requireRefilling(true)
+	testutil.RequireNoError(t, r.UploadThrough(t.Context(), position))
+	requireRefilling(false)
+}

@@ -72,6 +72,8 @@ type Status struct {
 	Age time.Duration
 	// UnverifiedAge is the time for which a RequestVerification has been unanswered, or 0. Meanwhile Position may be too high.
 	UnverifiedAge time.Duration
+	// IsRefilling means that the store may lack records which it had before ReportReplacement.
+	IsRefilling bool
 	// Err is the failure of the last step that used the store.
 	Err error
 	// IsErasureLate means that the erasure has failed for Config.ErasureInterval.
@@ -121,6 +123,8 @@ type Uploader struct {
 	// unverifiedSince is the time of the first unanswered RequestVerification, and verificationRequestCount counts all.
 	unverifiedSince          time.Time
 	verificationRequestCount uint64
+	// replacedPosition is status.Position at ReportReplacement until the store is verified to have it again, and otherwise 0.
+	replacedPosition uint64
 }
 
 type observedHead struct {
@@ -144,6 +148,14 @@ func (u *Uploader) RequestVerification() {
 	u.verificationRequestCount++
 }
 
+// ReportReplacement is RequestVerification for a store that has lost its owner record, and so probably its other objects.
+func (u *Uploader) ReportReplacement() {
+	u.RequestVerification()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.replacedPosition = max(u.replacedPosition, u.status.Position)
+}
+
 // GetStatus does not wait for the store.
 func (u *Uploader) GetStatus() Status {
 	isBackfilling := u.isBackfilling()
@@ -157,6 +169,11 @@ func (u *Uploader) GetStatus() Status {
 	if !u.unverifiedSince.IsZero() && !isBackfilling {
 		status.UnverifiedAge = time.Since(u.unverifiedSince)
 	}
+	// A recovery may have shortened the history.
+	if size, _ := u.config.GetHead(); u.unverifiedSince.IsZero() && status.Position >= min(u.replacedPosition, size) {
+		u.replacedPosition = 0
+	}
+	status.IsRefilling = u.replacedPosition > 0 && !isBackfilling
 	status.Err = cmp.Or(u.uploadErr, u.maintenanceErr)
 	if errors.Is(u.maintenanceErr, objectstore.ErrNotOwner) {
 		status.Err = u.maintenanceErr

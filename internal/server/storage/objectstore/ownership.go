@@ -122,6 +122,11 @@ func ReadOwnership(ctx context.Context, bucket Bucket, scope string) (Ownership,
 	return ownership, err
 }
 
+// ShowsLossOf reports whether the store has lost the record of previous. A handover only adds records.
+func (o Ownership) ShowsLossOf(previous Ownership) bool {
+	return o.sequence < previous.sequence || o.sequence == previous.sequence && o.nonce != previous.nonce
+}
+
 // TransferTo records owner as the successor of o, unless another has succeeded it. It returns the resulting ownership.
 func (o Ownership) TransferTo(ctx context.Context, bucket Bucket, owner Owner) (Ownership, error) {
 	content, err := json.Marshal(ownerRecord{Owner: owner, Nonce: rand.Text()})
