@@ -783,7 +783,6 @@ type ListPinsRequest struct {
 	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Those of the key's GetWriterStateRequest.
 	Pins          []*Pin `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`
-	MinPosition   uint64 `protobuf:"varint,4,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,13 +836,6 @@ func (x *ListPinsRequest) GetPins() []*Pin {
 		return x.Pins
 	}
 	return nil
-}
-
-func (x *ListPinsRequest) GetMinPosition() uint64 {
-	if x != nil {
-		return x.MinPosition
-	}
-	return 0
 }
 
 type ListPinsResponse struct {
@@ -1264,13 +1256,12 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"references\x18\x01 \x03(\fR\n" +
 	"references\x12)\n" +
 	"\x10evicted_position\x18\x02 \x01(\x04R\x0fevictedPosition\x12,\n" +
-	"\x12object_store_count\x18\x03 \x01(\rR\x10objectStoreCount\"\x8f\x01\n" +
+	"\x12object_store_count\x18\x03 \x01(\rR\x10objectStoreCount\"\x80\x01\n" +
 	"\x0fListPinsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12$\n" +
-	"\x04pins\x18\x03 \x03(\v2\x10.chainlog.v1.PinR\x04pins\x12!\n" +
-	"\fmin_position\x18\x04 \x01(\x04R\vminPosition\"8\n" +
+	"\x04pins\x18\x03 \x03(\v2\x10.chainlog.v1.PinR\x04pinsJ\x04\b\x04\x10\x05R\fmin_position\"8\n" +
 	"\x10ListPinsResponse\x12$\n" +
 	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"I\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
