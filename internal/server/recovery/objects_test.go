@@ -278,6 +278,16 @@ func TestGivenHeadCoversTheObjectsOfAnEarlierRelease(t *testing.T) {
 	n.requireRecords(2 * segmentLength)
 }
 
+// Nothing authenticates the order and timestamps of such objects.
+func TestRecoveryTakesObjectsThatNoHeadCovers(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := uploadHistories(t, history)
+	changeObjects(t, bucket, "heads/", deleteFile)
+	_, err := startRestoredNode(t, history, 5, bucket).planRecovery(giveHead(history, 2*segmentLength))
+	testutil.ExpectFailure(t, fmt.Sprintf("covers its objects of positions %d to %d", 2*segmentLength+1, archivedPosition), err)
+}
+
 func TestGivenHeadCoversAPartOfAnObjectButNoneThatItCannotBeLinkedTo(t *testing.T) {
 	t.Parallel()
 	history := newArchivedHistory(t)
