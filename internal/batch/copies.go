@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -15,6 +17,9 @@ import (
 
 // MaxProvedPositions is the most positions in one call of Copy.ProveRecords.
 const MaxProvedPositions = 1000
+
+// hedgeDelay is how long Copies waits for one copy's answer before it also asks the next.
+const hedgeDelay = 15 * time.Second
 
 // Copy is an untrusted holder of a shard's records, such as a peer or a backup. It is safe for
 // concurrent use.
@@ -30,8 +35,8 @@ type Copy interface {
 	ProveRecords(ctx context.Context, positions []uint64, treeSize uint64) ([]verifier.ProvedRecord, error)
 }
 
-// Copies reads the history of one trusted head. It stays with a copy until that fails or sends data
-// that does not verify, and then takes the next. It is safe for concurrent use.
+// Copies reads the history of one trusted head. It stays with a copy until that fails, sends data
+// that does not verify, or is overtaken after hedgeDelay, and then takes the next. It is safe for concurrent use.
 type Copies struct {
 	ShardID entry.Hash
 	// Head needs only Size and Root. If it is zero, pages have no anchor.
@@ -83,13 +88,10 @@ func (c *Copies) ReplayIgnoringStubs(ctx context.Context, state *verifier.Verifi
 
 // ReadPage is a PageSource.
 func (c *Copies) ReadPage(ctx context.Context, from, to uint64, accept func(Page) error) error {
-	return c.tryEach(ctx, func(source Copy) error {
+	return tryEach(ctx, c, func(ctx context.Context, source Copy) (Page, error) {
 		records, path, err := source.ReadPage(ctx, from, to, c.Head.Size)
-		if err != nil {
-			return err
-		}
-		return accept(Page{FirstPosition: from, Records: records, Head: c.Head, ConsistencyPath: path})
-	})
+		return Page{FirstPosition: from, Records: records, Head: c.Head, ConsistencyPath: path}, err
+	}, accept)
 }
 
 // FetchTombstones is a Tombstones.Fetch for the chain that ends at c.Head.
@@ -113,11 +115,9 @@ func (c *Copies) FetchTombstones(ctx context.Context, positions []uint64) ([]*en
 func (c *Copies) VisitEntries(ctx context.Context, positions []uint64, visit func(index int, prepared *verifier.Prepared)) error {
 	for doneCount := 0; doneCount < len(positions); {
 		requested := positions[doneCount:min(doneCount+MaxProvedPositions, len(positions))]
-		err := c.tryEach(ctx, func(source Copy) error {
-			proved, err := source.ProveRecords(ctx, requested, c.Head.Size)
-			if err != nil {
-				return err
-			}
+		err := tryEach(ctx, c, func(ctx context.Context, source Copy) ([]verifier.ProvedRecord, error) {
+			return source.ProveRecords(ctx, requested, c.Head.Size)
+		}, func(proved []verifier.ProvedRecord) error {
 			prepared, err := CheckProvedRecords(c.ShardID, proved, requested, c.Head)
 			for i := 0; i < len(prepared) && err == nil; i++ {
 				visit(doneCount, &prepared[i])
@@ -146,25 +146,56 @@ func CheckProvedRecords(shardID entry.Hash, records []verifier.ProvedRecord, req
 	return prepared, err
 }
 
-func (c *Copies) tryEach(ctx context.Context, request func(Copy) error) error {
+// tryEach calls fetch for one copy after another until accept, which runs in the caller's goroutine, takes a result.
+// A fetch that outlasts hedgeDelay continues beside the next, since it may be the only one that can finish.
+// No call of fetch outlasts tryEach.
+func tryEach[Result any](ctx context.Context, c *Copies, fetch func(context.Context, Copy) (Result, error), accept func(Result) error) error {
 	if len(c.List) == 0 {
 		return entry.Errorf(entry.CodeUnavailable, "no other copy of the records is reachable")
 	}
-	var failures []error
-	start := int(c.preferredIndex.Load())
-	for i := 0; i < len(c.List) && ctx.Err() == nil; i++ {
-		index := (start + i) % len(c.List)
-		err := request(c.List[index])
-		if err == nil {
-			return nil
-		}
-		if c.OnRefusal != nil && entry.GetCode(err).IsIntegrityFailure() {
-			c.OnRefusal(c.List[index], err)
-		}
-		c.preferredIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.List)))
-		failures = append(failures, fmt.Errorf("%s: %w", c.List[index], err))
+	type answer struct {
+		index  int
+		result Result
+		err    error
 	}
-	return errors.Join(append(failures, ctx.Err())...)
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failures []error
+	answers, start := make(chan answer, len(c.List)), int(c.preferredIndex.Load())
+	for startedCount := 0; ; {
+		var hedgeTimeout <-chan time.Time
+		if startedCount < len(c.List) && ctx.Err() == nil {
+			index := (start + startedCount) % len(c.List)
+			group.Go(func() {
+				result, err := fetch(ctx, c.List[index])
+				answers <- answer{index, result, err}
+			})
+			startedCount++
+			hedgeTimeout = time.After(hedgeDelay)
+		} else if len(failures) == startedCount {
+			return errors.Join(append(failures, ctx.Err())...)
+		}
+		select {
+		case <-hedgeTimeout:
+		case received := <-answers:
+			index, err := received.index, received.err
+			if err == nil {
+				// A Reader requests the next pages before accept returns.
+				c.preferredIndex.CompareAndSwap(int64(start), int64(index))
+				err = accept(received.result)
+			}
+			if err == nil {
+				return nil
+			}
+			if c.OnRefusal != nil && entry.GetCode(err).IsIntegrityFailure() {
+				c.OnRefusal(c.List[index], err)
+			}
+			c.preferredIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.List)))
+			failures = append(failures, fmt.Errorf("%s: %w", c.List[index], err))
+		}
+	}
 }
 
 // ListRotations returns, for each element of list, a source without anchors that tries it first.

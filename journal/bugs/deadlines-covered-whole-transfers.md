@@ -16,7 +16,7 @@ So a ping that waits behind other traffic is late before it arrives.
 
 **Tests.** `TestLargeEntryCrossesTheSlowLinkOfTheOnlyMajority`, `TestEmptiedNodeRefillsThroughASlowLink` and `TestReadTimesOutOnlyWithoutProgress` fail without the fix.
 
-**Cost.** A source that sends very slowly is no longer left for another.
+**Cost.** A source that sends very slowly is no longer left for another, [except for records and proofs](catch-up-stayed-with-a-slow-source.md).
 
 **Open.** A follower fails a forwarded entry after 2 s, and a Writer changes its replica after 3 s. Each resend crosses the link again, so an entry with a transfer time of 4 s took 9 to 24 s, and
 one of 20 s took 88 to 337 s. The shard resumes once the copies have passed. `TestResendsOfALargeEntryDoNotCrossASlowLinkAgain` is expected to fail. A fix must attach a resend to the copy in flight.

@@ -43,6 +43,8 @@ type CatchUp struct {
 	Target proof.Head
 	// Peers are asked in order.
 	Peers []Peer
+	// LatePeers are asked after Peers, and only for records and proofs.
+	LatePeers []LatePeer
 	// MaxReplayedRecords is the lag above which Run starts from a checkpoint. With math.MaxUint64 it never does.
 	MaxReplayedRecords uint64
 	// MinCompletePeers is the number of Peers that must hold the whole history through Target before Run
@@ -117,7 +119,11 @@ func (c CatchUp) isNextRecordEvicted(ctx context.Context, position uint64) bool 
 }
 
 func (c CatchUp) newCopies(state *verifier.Verifier) *batch.Copies {
-	return &batch.Copies{ShardID: state.GetShardID(), Head: c.Target, List: listCopies(c.Peers), OnRefusal: batch.LogRefusals(c.Logger)}
+	list := listCopies(c.Peers)
+	for _, peer := range c.LatePeers {
+		list = append(list, peer)
+	}
+	return &batch.Copies{ShardID: state.GetShardID(), Head: c.Target, List: list, OnRefusal: batch.LogRefusals(c.Logger)}
 }
 
 // skipRecords verifies from a peer's checkpoint after current to the target. It returns nil if there is none.

@@ -53,8 +53,9 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	sources := s.listCatchUpSources(snapshot)
 	catchUp := history.CatchUp{
-		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(s.listCatchUpSources(snapshot)),
+		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(sources), LatePeers: s.connectLatePeers(sources),
 		MaxReplayedRecords: s.env.MaxReplayedRecords, StoreBatch: s.storeFetched, Logger: s.logger,
 	}
 	if storeCount := s.store.GetObjectStoreCount(); s.store.GetPosition() == 0 && storeCount < storage.MaxObjectStoreCount {
@@ -121,6 +122,18 @@ func (s *Runner) listCatchUpSources(snapshot replica.Snapshot) []entry.Node {
 	nodes := s.ListLivePeers()
 	slices.SortStableFunc(nodes, func(a, b entry.Node) int { return getRank(a) - getRank(b) })
 	return nodes
+}
+
+// connectLatePeers returns the other replicas that are not among sources. A node that has just started may have heard only from the leader.
+func (s *Runner) connectLatePeers(sources []entry.Node) (peers []history.LatePeer) {
+	for _, node := range s.env.GetRegistry().ListReplicaNodes(s.name) {
+		if node.Number != s.env.Self && !slices.ContainsFunc(sources, func(source entry.Node) bool { return source.Number == node.Number }) {
+			peers = append(peers, history.LatePeer{
+				Copy: s.connectPeers([]entry.Node{node})[0], IsAlive: func() bool { return s.env.Monitor.GetPeer(node.Number).IsAlive },
+			})
+		}
+	}
+	return peers
 }
 
 // skipToSnapshot restarts the store at the snapshot, which state has reached. The Repairer backfills the history.
