@@ -80,9 +80,13 @@ func checkPayload(logType string, payload []byte) error {
 		return nil
 	}
 	event := mapMembers(object)
-	if event["errorDeclaration"].IsObject() && isDeclaration(payload) {
+	if declaration := event["errorDeclaration"]; declaration.IsObject() && isDeclaration(payload) {
+		// Serializers write an absent declaration so.
+		if len(declaration.Map()) != 0 && len(mapMembers(declaration)) == 0 {
+			return newMemberError("errorDeclaration", declaration, "no such member, or one with a declarationTime")
+		}
 		return nil
-	} else if event["holder"].Type == gjson.Number {
+	} else if event["holder"].Exists() && event["holder"].Type != gjson.String {
 		return newMemberError("holder", event["holder"], "a string")
 	}
 	holder := jsonscan.GetString(event["holder"])
@@ -133,13 +137,26 @@ func (event members) checkList(name string, checkElement func(gjson.Result) erro
 	return nil
 }
 
+var (
+	prefixedTypePattern = regexp.MustCompile(`^(?:epcis:|https://ref\.gs1\.org/epcis/)(?:Aggregation|Association)Event$`)
+	childListPattern    = regexp.MustCompile(`(?i)^child_?(?:epc|quantit)`)
+)
+
 func (event members) checkPacking() (isPacking bool, _ error) {
 	eventType, action := jsonscan.GetString(event["type"]), jsonscan.GetString(event["action"])
+	if prefixedTypePattern.MatchString(eventType) && event["parentID"].Exists() {
+		return true, newMemberError("type", event["type"], "AggregationEvent or AssociationEvent without a prefix")
+	}
 	// EPCIS lets an observation omit its parent.
 	if eventType != "AggregationEvent" && eventType != "AssociationEvent" || action == "OBSERVE" && !event["parentID"].Exists() {
 		return false, nil
 	} else if !slices.Contains(actions, action) {
 		return true, newMemberError("action", event["action"], fmt.Sprint("one of ", actions))
+	}
+	for name, list := range event {
+		if name != "childEPCs" && name != "childQuantityList" && hasElements(list) && childListPattern.MatchString(name) {
+			return true, fmt.Errorf("member %.80q is unknown; expected childEPCs or childQuantityList", name)
+		}
 	}
 	return true, cmp.Or(
 		checkIdentifier("parentID", event["parentID"]),

@@ -24,6 +24,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/text/transform"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -108,19 +109,37 @@ func ReadUncheckedDocument(reader io.Reader) (*Document, error) {
 			document.checkErrs = append(document.checkErrs, slices.Repeat([]error{err}, index+1-len(document.checkErrs))...)
 		}
 	}
+	if listCount := countEventLists(gjson.ParseBytes(data), "epcisBody") + countEventLists(gjson.ParseBytes(data), "epcisBody", "queryResults", "resultsBody"); listCount > 1 {
+		err := fmt.Errorf("the document has eventList %d times; expected one list with all events", listCount)
+		if document.checkErrs = slices.Repeat([]error{err}, len(document.events)); len(document.events) == 0 {
+			return nil, err
+		}
+	}
 	return document, nil
+}
+
+// countEventLists counts the members eventList at path, with names in any case, as encoding/json matches them.
+func countEventLists(object gjson.Result, path ...string) (listCount int) {
+	for name, value := range object.ForEach {
+		if len(path) == 0 && strings.EqualFold(name.Str, "eventList") && value.IsArray() {
+			listCount++
+		} else if len(path) != 0 && strings.EqualFold(name.Str, path[0]) {
+			listCount += countEventLists(value, path[1:]...)
+		}
+	}
+	return listCount
 }
 
 // checkDocumentEvent is CheckEvents for an EPCIS event with the keys that it names.
 func checkDocumentEvent(fields *eventFields, event json.RawMessage) error {
-	err := checkPayload("", event)
+	var keyErr error
 	for _, subject := range fields.listSubjects() {
-		err = cmp.Or(err, CheckKey([]byte(subject.identifier)))
+		keyErr = cmp.Or(keyErr, CheckKey([]byte(subject.identifier)))
 	}
-	if err != nil && isDeclaration(event) {
-		return nil
+	if keyErr != nil && isDeclaration(event) {
+		keyErr = nil
 	}
-	return err
+	return cmp.Or(checkPayload("", event), keyErr)
 }
 
 // validateEvent fails unless the event at index parses, and each of its log events fits in an entry.

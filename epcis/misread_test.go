@@ -39,11 +39,9 @@ func TestVariantOfADocumentIsUnderstoodOrRefused(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			expected := testutil.Must(describeCustodyEffects("[" + test.events + "]"))
 			actual, refusal := describeCustodyEffects("[" + strings.Replace(test.events, test.standardText, test.variantText, 1) + "]")
-			var err error
 			if refusal == nil && !slices.Equal(actual, expected) {
-				err = fmt.Errorf("the variant is accepted with the effects %q, expected %q", actual, expected)
+				t.Errorf("the variant is accepted with the effects %q, expected %q", actual, expected)
 			}
-			testutil.ExpectFailure(t, "the variant is accepted", err)
 		})
 	}
 }

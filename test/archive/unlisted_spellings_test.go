@@ -80,10 +80,16 @@ func TestUnscannedReplicaDelaysFinalizeAndThenReportsNoAbsence(t *testing.T) {
 	appendFirstEvent := func(key string, flags ...string) harness.Result {
 		return cluster.Run(`{"key":"`+key+`","type":"customs_release","if_last_position":0}`, append([]string{"append", "nl/rtm"}, flags...)...)
 	}
+	requireLinkRefusal := func(code entry.Code) {
+		t.Helper()
+		if result := appendFirstEvent(link); result.ExitCode != 3 || !strings.Contains(result.Stdout, `"code":"`+string(code)+`"`) {
+			t.Fatalf("expected a refusal with the code %s: %s", code, result)
+		}
+	}
 
 	stallNewScan()
 	appendFirstEvent("before-finalize").RequireExitCode(t, 0)
-	appendFirstEvent(link).RequireExitCode(t, 3)
+	requireLinkRefusal(entry.CodeUnsupportedVersion)
 	ctx, cancel := context.WithCancel(harness.NewContext(t))
 	defer cancel()
 	_, err := (&operator.Operator{Client: cluster.Client, Country: "nl", OnWait: func(string) { cancel() }}).FinalizeUpgrade(ctx)
@@ -103,5 +109,5 @@ func TestUnscannedReplicaDelaysFinalizeAndThenReportsNoAbsence(t *testing.T) {
 		}
 	}
 	resumeScan()
-	appendFirstEvent(link).RequireExitCode(t, 3)
+	requireLinkRefusal(entry.CodeConditionFailed)
 }

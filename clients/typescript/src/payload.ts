@@ -26,6 +26,8 @@ const QUALIFIER_NAMES = new Map([
   ],
   ["8010", [["8011", "cpsn"]]],
 ]);
+const PREFIXED_TYPE_PATTERN = /^(?:epcis:|https:\/\/ref\.gs1\.org\/epcis\/)(?:Aggregation|Association)Event$/;
+const CHILD_LIST_PATTERN = /^child_?(?:epc|quantit)/i;
 const TIME_PATTERN =
   /^ *(\d{4})-?(\d\d)-?(\d\d)[T ]([01]\d|2[0-3]):?[0-5]\d(?::?(?:[0-5]\d|60)(?:[.,]\d+)?)? ?(?:Z|UTC|[+-](?:[01]\d|2[0-4])(?::?[0-5]\d)?) *$/i;
 
@@ -116,6 +118,11 @@ function findClassProblem(element: unknown): string | undefined {
 function findPackingProblem(event: Members): string | undefined {
   const { action, parentID } = event;
   if (!ACTIONS.includes(getString(action))) return describeMember("action", action, `one of ${ACTIONS.join(", ")}`);
+  for (const [name, list] of Object.entries(event)) {
+    const isKnown = name === "childEPCs" || name === "childQuantityList";
+    if (!isKnown && Array.isArray(list) && list.length > 0 && CHILD_LIST_PATTERN.test(name))
+      return `member ${JSON.stringify(name).slice(0, 80)} is unknown; expected childEPCs or childQuantityList`;
+  }
   return (
     findIdentifierProblem("parentID", parentID) ??
     findListProblem(event, "childEPCs", (element) => findIdentifierProblem("an element of childEPCs", element)) ??
@@ -137,8 +144,15 @@ function findHandOverProblem(event: Members, role: string): string | undefined {
 function findPayloadProblem(logType: string, event: Members): string | undefined {
   const { type, action, parentID, bizStep, errorDeclaration, eventTime } = event;
   // An error declaration must repeat the members of a stored event, valid or not.
-  if (isObject(errorDeclaration) && getString(type) !== "" && isEventTime(getString(eventTime))) return undefined;
-  if (typeof event.holder === "number") return describeMember("holder", event.holder, "a string");
+  if (isObject(errorDeclaration) && getString(type) !== "" && isEventTime(getString(eventTime))) {
+    const values = Object.values(errorDeclaration);
+    if (values.length === 0 || values.some(isPresent)) return undefined;
+    return describeMember("errorDeclaration", errorDeclaration, "no such member, or one with a declarationTime");
+  }
+  if (isPresent(event.holder) && typeof event.holder !== "string")
+    return describeMember("holder", event.holder, "a string");
+  if (PREFIXED_TYPE_PATTERN.test(getString(type)) && isPresent(parentID))
+    return describeMember("type", type, "AggregationEvent or AssociationEvent without a prefix");
   const holder = getString(event.holder);
   // EPCIS lets an observation omit its parent.
   const isPacking =
