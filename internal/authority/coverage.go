@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -27,6 +28,11 @@ const (
 //
 // A state that lacks revocation cannot record its reinstatement, so that of a substitute counts instead.
 func (s *State) GetCoverage(revocation *Revocation, issuerPosition uint64) Coverage {
+	return s.getCoverageAt(revocation, issuerPosition, math.MaxUint64)
+}
+
+// getCoverageAt is GetCoverage for the grant at grantPosition. A later substitute does not count: the revocation has missed that grant.
+func (s *State) getCoverageAt(revocation *Revocation, issuerPosition, grantPosition uint64) Coverage {
 	path := s.ListPath(issuerPosition)
 	identities, coverage := listIdentities(path...), CoverageBarred
 	if revocation.Signer != revocation.PublicKey && !slices.ContainsFunc(identities, revocation.isSignedBy) {
@@ -41,7 +47,9 @@ func (s *State) GetCoverage(revocation *Revocation, issuerPosition uint64) Cover
 		if isReinstated(recorded) {
 			return CoverageReinstated
 		}
-	} else if slices.ContainsFunc(s.revocationsByKey[entry.GetSubstituteKey(revocation.Digest)], isReinstated) {
+	} else if slices.ContainsFunc(s.revocationsByKey[entry.GetSubstituteKey(revocation.Digest)], func(substitute *Revocation) bool {
+		return substitute.Position < grantPosition && isReinstated(substitute)
+	}) {
 		return CoverageReinstated
 	}
 	return coverage
@@ -65,7 +73,7 @@ func (s *State) ListMissedGrants(revocation *Revocation, timestamp int64) []*Gra
 		if !grant.IsLive(timestamp) || isLimitedToHolder && grant.PublicKey != revocation.PublicKey {
 			return true
 		}
-		coverage := s.GetCoverage(revocation, grant.Parent)
+		coverage := s.getCoverageAt(revocation, grant.Parent, grant.Position)
 		return coverage == CoverageNone || coverage == CoverageReinstated
 	})))
 }

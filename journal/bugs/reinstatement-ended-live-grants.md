@@ -7,9 +7,9 @@ That took only a second reinstatement by a higher issuer, or the changelog's ste
 
 **Cause.** The substitute that such a shard records was a real revocation of the same key. The model test had an exception for exactly that.
 
-**Fix.** A substitute revokes the digest of the missing revocation, which is nobody's key. The grants that the revocation missed stay live and count as reinstated, since the issuer has declared the key not compromised.
+**Fix.** A substitute revokes the digest of the missing revocation, which is nobody's key. The grants that the revocation missed stay live, and [`status` names them](reinstatement-hid-missed-grants.md).
 A substitute no longer appears among the key's revocations, so nodes report it separately, and a later `revoke` appends a new entry.
 
 **Tests.** `TestReinstatementEndsNoLiveGrant`, `TestSecondRevocationBarsAKeyThatWasReinstatedByASubstitute`, and `TestAdmissionAndStatusMatchTheModelOfRevocations` without its exception.
 
-**Cost.** One protocol field, and no change of a verdict. `status` no longer names a missed grant once its key is reinstated above it.
+**Cost.** One protocol field, and no change of a verdict.

@@ -159,3 +159,22 @@ func TestStatusNamesAGrantWhoseShardLacksTheSignersRotation(t *testing.T) {
 	f.MustRun("", "revoke", "nl/rtm", "--grant", fmt.Sprint(position))
 	f.MustRun("", "status", "--wait")
 }
+
+func TestStatusNamesAMissedGrantAfterItsKeyIsReinstated(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/*", "revoked", "append")
+	f.MustRun("", "rotate", "nl/ams", "--new-public-key", f.getKey("successor"))
+	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("revoked")).RequireExitCode(t, exitRefused)
+	isReported := func() bool { return strings.Contains(f.Run("", "status", "--check").Stdout, "revocation_missing") }
+	harness.WaitUntil(t, "status reports the missing revocation", isReported)
+	f.issueGrant("successor", "nl/ams", "revoked", "read", "--reinstate")
+	if result := f.Run("", "status", "--wait", "--timeout", "8s"); result.ExitCode == 0 {
+		t.Fatalf("status passes although the grant that the revocation missed is live: %s", result)
+	}
+	harness.WaitUntil(t, "status reports the missed grant after the reinstatement", isReported)
+	f.runAs("successor", "revoke", "nl/ams", "--public-key", f.getKey("revoked")).RequireExitCode(t, 0)
+	f.issueGrant("successor", "nl/ams", "revoked", "read", "--reinstate")
+	f.runAs("revoked", "append", "nl/ams").RequireExitCode(t, exitRefused)
+	f.MustRun("", "status", "--wait")
+}

@@ -20,6 +20,7 @@ import (
 //  2. A reinstatement lifts the revocations so far for its role and the roles below it, in one shard.
 //  3. A shard admits a grant exactly if each revocation that covers the issuer's role is lifted for it there.
 //  4. A live grant with an unlifted revocation ends as soon as its shard is available, or else the shard reports it.
+//     That report continues after a reinstatement, which covers only later grants.
 //  5. No other grant ends or is reported, unless it expires.
 
 const (
@@ -45,6 +46,8 @@ type modelGrant struct {
 	writer    *logtest.Writer
 	role      int
 	expiresAt int64
+	// wasBarred reports that the grant has been live under an unlifted revocation.
+	wasBarred bool
 }
 
 type modelShard struct {
@@ -105,7 +108,7 @@ func (m *countryModel) grantKey(shard *modelShard, role int, signer *entry.Signe
 		m.t.Fatalf("the grant by role %d in %s has the error %v, and the model has isBarred %t", role, shard.log.Name, err, isBarred)
 	}
 	if err == nil {
-		shard.grants = append(shard.grants, modelGrant{shard.log.NewWriter(shard.log.GetPosition(), signer), role, fields.ExpiresAt})
+		shard.grants = append(shard.grants, modelGrant{shard.log.NewWriter(shard.log.GetPosition(), signer), role, fields.ExpiresAt, false})
 	} else {
 		m.counts["refused grant"]++
 	}
@@ -163,13 +166,16 @@ func (m *countryModel) checkShard(shard *modelShard) {
 		}
 	}
 	state, expected := shard.log.CopyVerifier(), map[uint64]entry.PublicKey{}
+	for index, grant := range shard.grants {
+		shard.grants[index].wasBarred = grant.wasBarred || m.isBarred(shard, grant.writer.GetPublicKey(), grant.role)
+	}
 	shard.grants = slices.DeleteFunc(shard.grants, func(grant modelGrant) bool {
 		actual, isFound := state.GetGrant(grant.writer.Grant)
 		isLive, isBarred := isFound && actual.IsLive(now), m.isBarred(shard, grant.writer.GetPublicKey(), grant.role)
 		if !isLive && !isBarred && (grant.expiresAt == 0 || grant.expiresAt > now) {
 			m.t.Fatalf("grant %d of %s has ended without a revocation", grant.writer.Grant, shard.log.Name)
 		}
-		if isLive && isBarred {
+		if isLive && grant.wasBarred {
 			expected[grant.writer.Grant] = actual.PublicKey
 			m.counts["reported grant"]++
 		}
