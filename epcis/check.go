@@ -82,7 +82,7 @@ func checkPayload(logType string, payload []byte) error {
 	event := mapMembers(object)
 	if declaration := event["errorDeclaration"]; declaration.IsObject() && isDeclaration(payload) {
 		// Serializers write an absent declaration so.
-		if len(declaration.Map()) != 0 && len(mapMembers(declaration)) == 0 {
+		if values := declaration.Get("@values").Array(); len(values) != 0 && !slices.ContainsFunc(values, hasContent) {
 			return newMemberError("errorDeclaration", declaration, "no such member, or one with a declarationTime")
 		}
 		return nil
@@ -108,6 +108,11 @@ func checkPayload(logType string, payload []byte) error {
 		}
 	}
 	return nil
+}
+
+// hasContent reports whether value is other than null, "" and [].
+func hasContent(value gjson.Result) bool {
+	return value.String() != "" && len(value.Array()) != 0
 }
 
 // isDeclaration reports whether the rules read payload as an error declaration. That must repeat the members of a stored event, valid or not.

@@ -141,12 +141,16 @@ function findHandOverProblem(event: Members, role: string): string | undefined {
   );
 }
 
+function hasContent(value: unknown): boolean {
+  return Array.isArray(value) ? value.length > 0 : isPresent(value) && value !== "";
+}
+
 function findPayloadProblem(logType: string, event: Members): string | undefined {
   const { type, action, parentID, bizStep, errorDeclaration, eventTime } = event;
   // An error declaration must repeat the members of a stored event, valid or not.
   if (isObject(errorDeclaration) && getString(type) !== "" && isEventTime(getString(eventTime))) {
     const values = Object.values(errorDeclaration);
-    if (values.length === 0 || values.some(isPresent)) return undefined;
+    if (values.length === 0 || values.some(hasContent)) return undefined;
     return describeMember("errorDeclaration", errorDeclaration, "no such member, or one with a declarationTime");
   }
   if (isPresent(event.holder) && typeof event.holder !== "string")
