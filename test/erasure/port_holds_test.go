@@ -73,6 +73,19 @@ func TestErasureIsRefusedForAHoldThatOnlyAnotherPortHasReleased(t *testing.T) {
 	cluster.MustRun("", "erase", "nl/*", "--key", "box")
 }
 
+func TestErasureIsRefusedForAHoldOfAPortWithoutAShard(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun(formatEvent("box", "customs_hold.vet"), "append", "nl/vli")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl/rtm")
+	var err error
+	if result := cluster.Run("", "erase", "nl/*", "--key", "box"); result.ExitCode != 3 {
+		err = fmt.Errorf("erase has the exit code %d, expected 3: %s", result.ExitCode, result)
+	}
+	testutil.ExpectFailure(t, "erase has the exit code 0,", err)
+}
+
 func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
