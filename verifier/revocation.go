@@ -30,6 +30,7 @@ type Revocations interface {
 	ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) []entry.PublicKey
 	ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant
 	ListMissedGrants(revocation *Revocation, timestamp int64) []*Grant
+	CheckMissedGrants(revocation *Revocation, issuerPosition uint64, timestamp int64) *entry.Error
 	EndsOnlyReinstatedGrants(revocation *Revocation, timestamp int64) bool
 }
 

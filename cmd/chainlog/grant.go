@@ -113,6 +113,9 @@ func (app *application) reinstateAndGrant(ctx context.Context, change shardChang
 		for index := 0; index < len(grants) && err == nil; index++ {
 			err = app.logClient.Reinstate(ctx, entry.ShardName(change.scope.Pattern), grants[index].PublicKey)
 		}
+		if entry.GetCode(err) == entry.CodeUnsafeChange { // The grant's key_revoked would hide this cause.
+			return err
+		}
 		return cmp.Or(app.runShardChange(ctx, change), err)
 	}
 	planGrants := change.planEntries

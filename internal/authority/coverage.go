@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -28,11 +27,6 @@ const (
 //
 // A state that lacks revocation cannot record its reinstatement, so that of a substitute counts instead.
 func (s *State) GetCoverage(revocation *Revocation, issuerPosition uint64) Coverage {
-	return s.getCoverageAt(revocation, issuerPosition, math.MaxUint64)
-}
-
-// getCoverageAt is GetCoverage for the grant at grantPosition. A later substitute does not count: the revocation has missed that grant.
-func (s *State) getCoverageAt(revocation *Revocation, issuerPosition, grantPosition uint64) Coverage {
 	path := s.ListPath(issuerPosition)
 	identities, coverage := listIdentities(path...), CoverageBarred
 	if revocation.Signer != revocation.PublicKey && !slices.ContainsFunc(identities, revocation.isSignedBy) {
@@ -47,9 +41,7 @@ func (s *State) getCoverageAt(revocation *Revocation, issuerPosition, grantPosit
 		if isReinstated(recorded) {
 			return CoverageReinstated
 		}
-	} else if slices.ContainsFunc(s.revocationsByKey[entry.GetSubstituteKey(revocation.Digest)], func(substitute *Revocation) bool {
-		return substitute.Position < grantPosition && isReinstated(substitute)
-	}) {
+	} else if slices.ContainsFunc(s.revocationsByKey[entry.GetSubstituteKey(revocation.Digest)], isReinstated) {
 		return CoverageReinstated
 	}
 	return coverage
@@ -73,9 +65,22 @@ func (s *State) ListMissedGrants(revocation *Revocation, timestamp int64) []*Gra
 		if !grant.IsLive(timestamp) || isLimitedToHolder && grant.PublicKey != revocation.PublicKey {
 			return true
 		}
-		coverage := s.getCoverageAt(revocation, grant.Parent, grant.Position)
+		coverage := s.GetCoverage(revocation, grant.Parent)
 		return coverage == CoverageNone || coverage == CoverageReinstated
 	})))
+}
+
+// CheckMissedGrants refuses to lift revocation for the grant at issuerPosition while that would cover a grant that it has
+// missed, which status would then stop naming. A pending copy has no usable key, and its activation checks the bars.
+func (s *State) CheckMissedGrants(revocation *Revocation, issuerPosition uint64, timestamp int64) *entry.Error {
+	path := s.ListPath(issuerPosition)
+	issuerIdentities := listIdentities(path[:min(len(path), 1)]...)
+	for _, grant := range s.ListMissedGrants(revocation, timestamp) {
+		if !grant.PublicKey.IsPending() && slices.ContainsFunc(listIdentities(s.ListPath(grant.Parent)...), func(identity entry.Hash) bool { return slices.Contains(issuerIdentities, identity) }) {
+			return entry.Errorf(entry.CodeUnsafeChange, "the revocation of key %s has missed grant %d, which a reinstatement would keep; first end it with 'chainlog revoke --grant %[2]d'", revocation.PublicKey, grant.Position)
+		}
+	}
+	return nil
 }
 
 // EndsOnlyReinstatedGrants reports whether revocation, which the state lacks, would end some grants, and each of

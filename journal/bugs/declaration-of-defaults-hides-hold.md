@@ -8,6 +8,8 @@
 
 **Fix.** Go and TypeScript refuse a declaration in which no member has content. Stored events are read as before.
 
+**Open.** A second test found that `{}`, a nested `{}`, `[""]` and a zero time are still accepted. Requiring a valid `declarationTime` is the candidate.
+
 **Tests.** The shared vectors, in `TestCheckOfEventsMatchesTheSharedVectors` and `payload.test.ts`.
 
 **Cost.** A program that writes such a declaration gets `invalid_argument`.

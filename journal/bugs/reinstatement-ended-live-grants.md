@@ -7,7 +7,7 @@ That took only a second reinstatement by a higher issuer, or the changelog's ste
 
 **Cause.** The substitute that such a shard records was a real revocation of the same key. The model test had an exception for exactly that.
 
-**Fix.** A substitute revokes the digest of the missing revocation, which is nobody's key. The grants that the revocation missed stay live, and [`status` names them](reinstatement-hid-missed-grants.md).
+**Fix.** A substitute revokes the digest of the missing revocation, which is nobody's key. A grant that the revocation missed [must be revoked first](reinstatement-hid-missed-grants.md).
 A substitute no longer appears among the key's revocations, so nodes report it separately, and a later `revoke` appends a new entry.
 
 **Tests.** `TestReinstatementEndsNoLiveGrant`, `TestSecondRevocationBarsAKeyThatWasReinstatedByASubstitute`, and `TestAdmissionAndStatusMatchTheModelOfRevocations` without its exception.

@@ -4,10 +4,13 @@
 
 **Symptom.** A broker's revocation missed a shard, and `status` said so. After `grant --reinstate --allow read`, `status --wait` passed, while the broker's old grant and its descendant still appended there.
 
-**Cause.** The reinstatement of a substitute covered every grant below its signer, also one from before it.
+**Cause.** A reinstatement covers every grant below its signer, also one from before it.
 
-**Fix.** In the report of missed grants, a substitute covers only later grants. No verdict depends on this.
+**Fix.** Nodes refuse a reinstatement while a grant that the revocation missed is live below its signer. No verdict depends on this.
 
-**Tests.** `TestStatusNamesAMissedGrantAfterItsKeyIsReinstated`, and `TestAdmissionAndStatusMatchTheModelOfRevocations`, whose model now keeps reporting such a grant.
+A first fix compared the positions of the grant and the substitute. Two further tests showed that it reported valid copies and rotations, and missed ports, recorded revocations and copies of the missed grant.
 
-**Cost.** `status` fails until the missed grant is revoked, as in 9733fbd. A grant from a reinstatement before the upgrade looks the same, so it must be replaced too. That the revocation misses it is still a known issue.
+**Tests.** `TestReinstatementIsRefusedWhileAMissedGrantIsLive`, `TestStatusAcceptsTheCopiedGrantOfAReinstatedKey` and `TestAdmissionAndStatusMatchTheModelOfRevocations`.
+
+**Cost.** The missed grant must be revoked first. One from a reinstatement before the upgrade looks the same, so it must be replaced too. Each reinstatement scans the node's revocations once.
+That a revocation can miss a grant is still a known issue, as is a node that has not yet heard of the revocation.

@@ -160,7 +160,7 @@ func TestStatusNamesAGrantWhoseShardLacksTheSignersRotation(t *testing.T) {
 	f.MustRun("", "status", "--wait")
 }
 
-func TestStatusNamesAMissedGrantAfterItsKeyIsReinstated(t *testing.T) {
+func TestReinstatementIsRefusedWhileAMissedGrantIsLive(t *testing.T) {
 	f := startFixtureWithoutCountryShard(t)
 	f.MustRun("", "shard", "create", "nl/ams")
 	f.issueGrant("admin", "nl/*", "revoked", "append")
@@ -168,13 +168,18 @@ func TestStatusNamesAMissedGrantAfterItsKeyIsReinstated(t *testing.T) {
 	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("revoked")).RequireExitCode(t, exitRefused)
 	isReported := func() bool { return strings.Contains(f.Run("", "status", "--check").Stdout, "revocation_missing") }
 	harness.WaitUntil(t, "status reports the missing revocation", isReported)
-	f.issueGrant("successor", "nl/ams", "revoked", "read", "--reinstate")
-	if result := f.Run("", "status", "--wait", "--timeout", "8s"); result.ExitCode == 0 {
-		t.Fatalf("status passes although the grant that the revocation missed is live: %s", result)
-	}
-	harness.WaitUntil(t, "status reports the missed grant after the reinstatement", isReported)
+	f.requireRefusal("unsafe_change", "successor", "grant", "nl/ams", "--public-key", f.getKey("revoked"), "--subject", "revoked", "--allow", "read", "--reinstate")
+	harness.WaitUntil(t, "status reports the missed grant after the refusal", isReported)
 	f.runAs("successor", "revoke", "nl/ams", "--public-key", f.getKey("revoked")).RequireExitCode(t, 0)
 	f.issueGrant("successor", "nl/ams", "revoked", "read", "--reinstate")
 	f.runAs("revoked", "append", "nl/ams").RequireExitCode(t, exitRefused)
 	f.MustRun("", "status", "--wait")
+}
+
+func TestStatusAcceptsTheCopiedGrantOfAReinstatedKey(t *testing.T) {
+	f := startFixtureWithMissedRevocation(t)
+	f.issueGrant("successor", "nl/*", "revoked", "append", "--reinstate")
+	f.runAs("successor", "shard", "create", "nl/vli", "--grants-from", "nl/ams").RequireExitCode(t, 0)
+	f.runAs("revoked", "append", "nl/vli").RequireExitCode(t, 0)
+	f.runAs("successor", "status", "--wait").RequireExitCode(t, 0)
 }

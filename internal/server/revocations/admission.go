@@ -24,6 +24,16 @@ func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepa
 		if e.RevokeKey.Country != "" && p.needsReserve(prepared.Data) && recorded.CountCharges(e.RevokeKey, timestamp) >= reservedChargeCount {
 			return entry.Errorf(entry.CodeLimitExceeded, "the country's revocations exceed %d MiB, the limit for this signer: revoke in single shards, with --grant, or with the operator's key", sharedPoolBytes>>20)
 		}
+	case entry.KindReinstate:
+		if lifted := recorded.GetRevocation(e.Reinstate.Revocation); lifted != nil {
+			for _, pooled := range p.listFrom(0) {
+				if pooled.Digest == lifted.Digest || entry.GetSubstituteKey(pooled.Digest) == lifted.PublicKey {
+					if err := recorded.CheckMissedGrants(&pooled.Revocation, e.Grant, timestamp); err != nil {
+						return err
+					}
+				}
+			}
+		}
 	case entry.KindConfigure:
 		for _, change := range e.Configure.Changes {
 			if creation, isCreation := change.(entry.CreateShard); isCreation {

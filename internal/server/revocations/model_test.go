@@ -1,6 +1,7 @@
 package revocations
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ import (
 //  2. A reinstatement lifts the revocations so far for its role and the roles below it, in one shard.
 //  3. A shard admits a grant exactly if each revocation that covers the issuer's role is lifted for it there.
 //  4. A live grant with an unlifted revocation ends as soon as its shard is available, or else the shard reports it.
-//     That report continues after a reinstatement, which covers only later grants.
+//     The shard refuses a reinstatement above such a grant.
 //  5. No other grant ends or is reported, unless it expires.
 
 const (
@@ -135,6 +136,7 @@ func (m *countryModel) reinstateKey(shard *modelShard, role int, key entry.Publi
 		digest := revocation.digest
 		if shard.log.CopyVerifier().GetRevocations().GetRevocation(digest) == nil {
 			substitute := &entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &entry.RevokeKey{PublicKey: entry.GetSubstituteKey(digest), Signer: issuer.GetPublicKey(), ScopeID: shard.log.ID}}
+			binary.BigEndian.PutUint64(substitute.RevokeKey.Nonce[:], shard.log.GetPosition())
 			substitute.Sign(entry.Hash{}, issuer.Signers[0])
 			if err := m.submit(shard, substitute.Encode()); err != nil {
 				m.t.Fatalf("the substitute by role %d in %s failed: %v", role, shard.log.Name, err)
@@ -147,7 +149,19 @@ func (m *countryModel) reinstateKey(shard *modelShard, role int, key entry.Publi
 				m.counts["substitute above a live grant"]++
 			}
 		}
-		issuer.Append(entry.Entry{Kind: entry.KindReinstate, Reinstate: &entry.Reinstate{Revocation: digest}})
+		hasMissedGrant := slices.ContainsFunc(shard.grants, func(grant modelGrant) bool {
+			actual, isFound := shard.log.CopyVerifier().GetGrant(grant.writer.Grant)
+			return isFound && actual.IsLive(shard.log.GetClock()) && grant.writer.GetPublicKey() == key && isAtOrAbove(role, grant.role) &&
+				!slices.ContainsFunc(revocation.liftingRoles[shard], func(lifting int) bool { return isAtOrAbove(lifting, grant.role) })
+		})
+		err := m.submit(shard, issuer.Sign(entry.Entry{Kind: entry.KindReinstate, Reinstate: &entry.Reinstate{Revocation: digest}}))
+		if hasMissedGrant != (err != nil) || hasMissedGrant && err.Code != entry.CodeUnsafeChange {
+			m.t.Fatalf("the reinstatement by role %d in %s has the error %v, and the model has hasMissedGrant %t", role, shard.log.Name, err, hasMissedGrant)
+		}
+		if hasMissedGrant {
+			m.counts["refused reinstatement"]++
+			return
+		}
 		revocation.liftingRoles[shard] = append(revocation.liftingRoles[shard], role)
 	}
 }
@@ -228,7 +242,7 @@ func TestAdmissionAndStatusMatchTheModelOfRevocations(t *testing.T) {
 			}
 		})
 	}
-	if len(counts) != 4 {
-		t.Fatalf("the schedules reached only %v, expected refused grants, reported grants, and substitutes, also above a live grant", counts)
+	if len(counts) != 5 {
+		t.Fatalf("the schedules reached only %v, expected refused grants and reinstatements, reported grants, and substitutes, also above a live grant", counts)
 	}
 }
