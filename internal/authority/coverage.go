@@ -77,7 +77,7 @@ func (s *State) CheckMissedGrants(revocation *Revocation, issuerPosition uint64,
 	issuerIdentities := listIdentities(path[:min(len(path), 1)]...)
 	for _, grant := range s.ListMissedGrants(revocation, timestamp) {
 		if !grant.PublicKey.IsPending() && slices.ContainsFunc(listIdentities(s.ListPath(grant.Parent)...), func(identity entry.Hash) bool { return slices.Contains(issuerIdentities, identity) }) {
-			return entry.Errorf(entry.CodeUnsafeChange, "the revocation of key %s has missed grant %d, which a reinstatement would keep; first end it with 'chainlog revoke --grant %[2]d'", revocation.PublicKey, grant.Position)
+			return entry.Errorf(entry.CodeUnsafeChange, "the revocation of key %s has missed grant %d, which a reinstatement would keep; first end it with 'chainlog revoke SHARD --grant %[2]d'", revocation.PublicKey, grant.Position)
 		}
 	}
 	return nil

@@ -183,3 +183,21 @@ func TestStatusAcceptsTheCopiedGrantOfAReinstatedKey(t *testing.T) {
 	f.runAs("revoked", "append", "nl/vli").RequireExitCode(t, 0)
 	f.runAs("successor", "status", "--wait").RequireExitCode(t, 0)
 }
+
+func TestCopyOfAMissedGrantIsRefusedWhereItsKeyIsReinstated(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/*", "revoked", "append")
+	f.MustRun("", "rotate", "nl/ams", "--new-public-key", f.getKey("successor"))
+	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("revoked")).RequireExitCode(t, exitRefused)
+	f.MustRun("", "rotate", "nl/_registry", "--new-public-key", f.getKey("successor"))
+	f.runAs("successor", "shard", "create", "nl/vli").RequireExitCode(t, 0)
+	f.issueGrant("successor", "nl/vli", "revoked", "read", "--reinstate", "--subject", "reader")
+	f.runAs("revoked", "append", "nl/vli").RequireExitCode(t, exitRefused)
+	t.Log(f.runAs("successor", "shard", "copy-grants", "nl/vli", "--from", "nl/ams"))
+	var err error
+	if result := f.runAs("revoked", "append", "nl/vli"); result.ExitCode != exitRefused {
+		err = fmt.Errorf("append has the exit code %d, expected a refusal: %s", result.ExitCode, result)
+	}
+	testutil.ExpectFailure(t, "append has the exit code 0,", err)
+}
