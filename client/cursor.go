@@ -28,8 +28,8 @@ func ParseCursor(text string) (cursor Cursor, err error) {
 // String returns POSITION:CHAIN_HASH.
 func (c Cursor) String() string { return fmt.Sprintf("%d:%s", c.Position, c.ChainHash) }
 
-// CursorConflictError has entry.CodeNoQuorum. It reports that a signed head has another record at a cursor's position.
-// A restore has abandoned one of the two histories, and only a majority can show which.
+// CursorConflictError has entry.CodeNoQuorum. It reports that a signed head contradicts a cursor, or may do so.
+// A restore has then abandoned one of the two histories, and only a majority can show which.
 type CursorConflictError struct {
 	Err *entry.Error
 }
@@ -44,6 +44,12 @@ func (e *CursorConflictError) Unwrap() error { return e.Err }
 // Unlike CheckReceipt, it succeeds without a majority if the latest signed head has it.
 // If that head has another record there, the error is a *CursorConflictError.
 func (c *Client) CheckCursor(ctx context.Context, shard entry.ShardName, cursor Cursor) error {
+	return c.CheckCursorInEpoch(ctx, shard, cursor, entry.MaxEpochNumber)
+}
+
+// CheckCursorInEpoch is CheckCursor for a reader whose history has epochNumber. If no majority answers and
+// the latest signed head ends before cursor, a later epoch in that head gives a *CursorConflictError too, as does feature level 1.
+func (c *Client) CheckCursorInEpoch(ctx context.Context, shard entry.ShardName, cursor Cursor, epochNumber uint64) error {
 	head, isConfirmed, err := c.GetHead(ctx, shard, 0)
 	if err != nil {
 		return err
@@ -55,9 +61,33 @@ func (c *Client) CheckCursor(ctx context.Context, shard entry.ShardName, cursor 
 	case !isConfirmed && cursor.Position > 0 && cursor.Position <= head.Size:
 		return &CursorConflictError{entry.Errorf(entry.CodeNoQuorum, "a replica of %s has another record than the entry %s, as after a restore, and no majority answers", shard, cursor)}
 	case !isConfirmed:
+		if err := c.checkLastEpoch(ctx, shard, head.Size, epochNumber); err != nil {
+			return &CursorConflictError{entry.Errorf(entry.CodeNoQuorum, "no majority of %s answers, and the entry %s may be abandoned: %s", shard, cursor, entry.AsError(err).Message)}
+		}
 		return entry.Errorf(entry.CodeNoQuorum, "the reachable replicas of %s lack the entry %s, and no majority answers", shard, cursor)
 	}
 	return newCursorError(shard, cursor)
+}
+
+// checkLastEpoch fails unless a replica lists no epoch above maxNumber among its first size records.
+func (c *Client) checkLastEpoch(ctx context.Context, shard entry.ShardName, size, maxNumber uint64) error {
+	if maxNumber == entry.MaxEpochNumber {
+		return nil
+	}
+	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
+	if err != nil {
+		return err
+	} else if state.GetFeatureLevel() < entry.KindEpoch.GetFeatureLevel() {
+		return entry.Errorf(entry.CodeUnsupportedVersion, "a recovery leaves no epoch at feature level %d", state.GetFeatureLevel())
+	}
+	for record, err := range c.FindRecords(ctx, shard, Query{Kind: entry.KindEpoch, To: size, AllowIncomplete: true}) {
+		if err != nil {
+			return err
+		} else if record.Entry.Epoch.Number > maxNumber {
+			return entry.Errorf(entry.CodeChainMismatch, "its history lacks the recovery at position %d of a replica", record.Position)
+		}
+	}
+	return nil
 }
 
 func newCursorError(shard entry.ShardName, cursor Cursor) error {

@@ -338,19 +338,30 @@ func (v *View) CheckReadPermission(ctx context.Context, shardName entry.ShardNam
 
 // GetCursor returns the last record that the view has verified, which covers every answer so far. A server in front of a View
 // sends it with each answer, so that its callers can notice a restore with client.Client.CheckCursor.
-func (v *View) GetCursor(ctx context.Context, shardName entry.ShardName) (cursor client.Cursor, _ error) {
+func (v *View) GetCursor(ctx context.Context, shardName entry.ShardName) (cursor client.Cursor, err error) {
+	err = v.inspectVerifier(ctx, shardName, func(state *verifier.Verifier) {
+		cursor = client.Cursor{Position: state.GetPosition(), ChainHash: state.GetChainHash()}
+	})
+	return cursor, err
+}
+
+// GetEpochNumber returns the argument of client.Client.CheckCursorInEpoch for the result of an earlier GetCursor.
+func (v *View) GetEpochNumber(ctx context.Context, shardName entry.ShardName) (number uint64, err error) {
+	err = v.inspectVerifier(ctx, shardName, func(state *verifier.Verifier) { number = state.GetEpochNumber() })
+	return number, err
+}
+
+func (v *View) inspectVerifier(ctx context.Context, shardName entry.ShardName, inspect func(*verifier.Verifier)) error {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
-		return cursor, err
+		return err
 	}
 	shard.mutex.Lock()
 	stream := shard.trustedStream
 	shard.mutex.Unlock()
 	if stream == nil {
-		return cursor, entry.Errorf(entry.CodeNotReady, "the view of shard %s is not following the log", shardName)
+		return entry.Errorf(entry.CodeNotReady, "the view of shard %s is not following the log", shardName)
 	}
-	stream.InspectVerifier(func(state *verifier.Verifier) {
-		cursor = client.Cursor{Position: state.GetPosition(), ChainHash: state.GetChainHash()}
-	})
-	return cursor, nil
+	stream.InspectVerifier(inspect)
+	return nil
 }

@@ -117,7 +117,7 @@ func callView[Response any](ctx context.Context, c *Client, address string, quer
 	}
 	response, err := callUntilDeadline(callCtx, service, query, deadline, call)
 	if err == nil {
-		err = query.History.checkView(ctx, c, viewShard{address, query.Shard}, response.Header().Get(cursorHeader))
+		err = query.History.checkView(ctx, c, viewShard{address, query.Shard}, response.Header())
 	}
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)

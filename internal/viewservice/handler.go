@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -78,8 +79,13 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 	if err != nil {
 		return nil, err
 	}
+	epochNumber, err := h.view.GetEpochNumber(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
 	result := connect.NewResponse(response)
 	result.Header().Set(cursorHeader, cursor.String())
+	result.Header().Set(epochHeader, strconv.FormatUint(epochNumber, 10))
 	return result, nil
 }
 

@@ -3,6 +3,8 @@ package viewservice
 import (
 	"context"
 	"errors"
+	"net/http"
+	"strconv"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -11,6 +13,9 @@ import (
 
 // cursorHeader is the response header with the view's client.Cursor in the shard of the request's first query.
 const cursorHeader = "Chainlog-Cursor"
+
+// epochHeader has the number of the last epoch in that shard.
+const epochHeader = "Chainlog-Epoch"
 
 // HistoryCheck compares the history of each view that answers one query with that of the replicas. A position
 // alone does not show that a view has missed a restore. It is safe for concurrent use.
@@ -22,26 +27,27 @@ type HistoryCheck struct {
 	accepted sync.Map
 }
 
-// checkView fails if a majority shows that the shard lacks the record in header, or if the latest signed head has
-// another record at its position. A view of 9733fbdfae7e sends no header.
-func (h *HistoryCheck) checkView(ctx context.Context, c *Client, view viewShard, header string) error {
-	if h == nil || header == "" {
+// checkView fails if a majority shows that the shard lacks the record in header, or if the latest signed head
+// contradicts it. A view of 9733fbdfae7e sends no header.
+func (h *HistoryCheck) checkView(ctx context.Context, c *Client, view viewShard, header http.Header) error {
+	if h == nil || header.Get(cursorHeader) == "" {
 		return nil
 	}
 	if _, isAccepted := h.accepted.Load(view); isAccepted {
 		return nil
 	}
-	cursor, err := client.ParseCursor(header)
+	cursor, err := client.ParseCursor(header.Get(cursorHeader))
 	if err != nil {
 		return entry.Errorf(entry.CodeMalformedFrame, "header %s: %s", cursorHeader, entry.AsError(err).Message)
 	}
+	epochNumber, _ := strconv.ParseUint(header.Get(epochHeader), 10, 64) // 0 is the strictest value.
 	timeout := c.Timeout
 	if h.AllowsOutage {
 		timeout /= 2
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = c.Log.CheckCursor(ctx, view.shard, cursor)
+	err = c.Log.CheckCursorInEpoch(ctx, view.shard, cursor, epochNumber)
 	switch _, isConflict := errors.AsType[*client.CursorConflictError](err); {
 	case isConflict:
 		return err

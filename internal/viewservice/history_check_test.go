@@ -2,7 +2,6 @@ package viewservice
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -41,6 +40,9 @@ func TestAnswerFromAnAbandonedHistoryIsRejected(t *testing.T) {
 					if header := response.Header().Get(cursorHeader); header != current.String() {
 						t.Errorf("the view sent the cursor %q, expected %s", header, current)
 					}
+					if header := response.Header().Get(epochHeader); header != "0" {
+						t.Errorf("the view sent the epoch %q, expected 0", header)
+					}
 					// A view that follows these replicas would stop at a restore.
 					response.Header().Set(cursorHeader, cursor.String())
 				}
@@ -53,17 +55,17 @@ func TestAnswerFromAnAbandonedHistoryIsRejected(t *testing.T) {
 	}
 }
 
-// checkCursorsBesideLoneReplica returns the result of checkView for each of cursors, while only one replica answers, with log.
-func checkCursorsBesideLoneReplica(t *testing.T, cluster *fakecluster.Cluster, log *logtest.Log, cursors ...client.Cursor) []error {
+// checkCursorsBesideLoneReplica returns the result of checkView for each of headers, while only one replica answers, with log.
+func checkCursorsBesideLoneReplica(t *testing.T, cluster *fakecluster.Cluster, log *logtest.Log, headers ...http.Header) []error {
 	views := &Client{Log: cluster.NewClient(cluster.Country.AdminSigner), Timeout: 2 * time.Minute}
 	cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
 	cluster.Nodes[0].SetBehavior(fakecluster.Behavior{Log: log, IsIsolated: true})
 	// Each check first waits for a majority, so they run concurrently.
 	var group sync.WaitGroup
-	results := make([]error, len(cursors))
-	for index, cursor := range cursors {
+	results := make([]error, len(headers))
+	for index, header := range headers {
 		group.Go(func() {
-			results[index] = (&HistoryCheck{AllowsOutage: true}).checkView(t.Context(), views, viewShard{"view", fakecluster.Shard}, cursor.String())
+			results[index] = (&HistoryCheck{AllowsOutage: true}).checkView(t.Context(), views, viewShard{"view", fakecluster.Shard}, header)
 		})
 	}
 	group.Wait()
@@ -81,18 +83,26 @@ func TestAnswerFromAnAbandonedHistoryIsRejectedWithoutAMajority(t *testing.T) {
 	size := recovered.Admin.AppendEvent("customs_hold", "container", "{}")
 	replicaLog := recovered.Fork(size)
 	recovered.Admin.AppendEvent("scan", "container", "{}")
-	getCursor := func(log *logtest.Log, position uint64) client.Cursor {
-		return client.Cursor{Position: position, ChainHash: log.GetChainHash(position)}
-	}
-	results := checkCursorsBesideLoneReplica(t, cluster, replicaLog,
-		getCursor(recovered, size), getCursor(recovered, size+1), getCursor(cluster.Log, size), getCursor(cluster.Log, size+1))
+	results := checkCursorsBesideLoneReplica(t, cluster, replicaLog, newCursorHeader(recovered, size, "1"), newCursorHeader(recovered, size+1, "1"),
+		newCursorHeader(cluster.Log, size, "0"), newCursorHeader(cluster.Log, size+1, "0"))
 	current, aheadOfReplica, abandoned, abandonedAheadOfReplica := results[0], results[1], results[2], results[3]
 	testutil.RequireNoError(t, current)
 	testutil.RequireNoError(t, aheadOfReplica)
 	testutil.RequireCode(t, abandoned, entry.CodeNoQuorum)
-	var failure error
-	if abandonedAheadOfReplica == nil {
-		failure = errors.New("the answer of an abandoned history that is longer than the replica's is accepted")
-	}
-	testutil.ExpectFailure(t, "longer than the replica's is accepted", failure)
+	testutil.RequireCode(t, abandonedAheadOfReplica, entry.CodeNoQuorum)
+}
+
+func TestViewAheadOfALoneReplicaIsRejectedWhereARecoveryLeavesNoEpoch(t *testing.T) {
+	testutil.SkipIfShort(t)
+	cluster := fakecluster.StartAtLevel(t, 3, entry.FeatureLevelInitial)
+	cluster.Log = cluster.CreateShard(fakecluster.Shard)
+	replicaLog := cluster.Log.Fork(cluster.Log.GetPosition())
+	position := cluster.Log.Admin.AppendEvent("scan", "container", "{}")
+	results := checkCursorsBesideLoneReplica(t, cluster, replicaLog, newCursorHeader(cluster.Log, position-1, "0"), newCursorHeader(cluster.Log, position, "0"))
+	testutil.RequireNoError(t, results[0])
+	testutil.RequireCode(t, results[1], entry.CodeNoQuorum)
+}
+
+func newCursorHeader(log *logtest.Log, position uint64, epochNumber string) http.Header {
+	return http.Header{cursorHeader: {client.Cursor{Position: position, ChainHash: log.GetChainHash(position)}.String()}, epochHeader: {epochNumber}}
 }

@@ -1,6 +1,6 @@
 # Without a majority, a view of an abandoned history answers
 
-**Found by** an independent model-run test of views across restores. It is the rest of [an earlier bug](readers-kept-a-position-without-its-history.md), and **partly open**.
+**Found by** an independent model-run test of views across restores. It is the rest of [an earlier bug](readers-kept-a-position-without-its-history.md).
 
 **Symptom.** A restore lost 30 entries that a running view had reduced. The restored shard saved a hold, and two of its three replicas stopped.
 `get --min-position`, with the hold's position, exited with 0 and showed no hold.
@@ -13,5 +13,7 @@
 
 **Cost.** If no majority answers and the latest signed head is that of a lost node, a correct view's answer can be refused too.
 
-**Still open.** If the abandoned history is longer than the lone replica's, the view looks like one that is ahead of a lagging replica, and `get` answers from it. The same test has this as an expected failure.
-Refusing each view that is ahead would stop queries in ordinary outages. The view would have to send its latest epoch too, which the client would compare with the replica's.
+**A longer abandoned history** looked like that of a view that is ahead of a lagging replica, so the first fix still accepted it. Refusing each view that is ahead would stop queries in ordinary outages.
+A view now sends its last epoch's number too. A history that extends the replica's has all of that replica's epochs, so a higher number there is a conflict. The same test covers it, and failed before.
+At feature level 1 a recovery leaves no epoch, so there each view that is ahead is refused (`TestViewAheadOfALoneReplicaIsRejectedWhereARecoveryLeavesNoEpoch`).
+That costs one search for epochs, only without a majority, and a response header.
