@@ -17,7 +17,8 @@ If the run begins like a known input, the flag covers no other input, except at 
 Choosing one input at the start, by the reason for its retry, failed 23 of 200 seeds of the model: a success then finished the wrong input. So an input's state changes only once the run can be no other's.
 
 An input that was read to its end may continue too, since a pipe's source can end early. So each retry of `[in, out]` stops once while an offline `[in]` is remembered.
-One preference remains: an interrupted input, or that of a failed previous run, goes before one that has exited with 0, which nobody has a reason to repeat.
+The first fix kept one preference: an interrupted input went before one that had exited with 0. A repeat of the finished one then appended its later lines again. Nothing distinguishes the two runs, so the preference is deleted
+and the run stops. `TestRepeatOfAFinishedInputIsNotTakenForAnInterruptedOne` was its expected failure. `TestRetryOfANewInputDoesNotRepeatTheEarlierEqualOne` now requires that stop, and the same log after its answer.
 
 **Tests.** `TestLogHasEachEventOnceAfterRetriesInAnyOrder` is the model; 400 seeds passed once. The four cases are `TestNewLineIsNotTakenForALostOne`, `TestPipedRepeatOfARefusedLineDoesNotFollowALaterEvent`, `TestRepeatThatFitsTwoUnfinishedInputsStops` and `TestRetryOfAnInterruptedInputTakesNoLineOfAnotherInput`.
 

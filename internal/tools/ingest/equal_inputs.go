@@ -49,7 +49,7 @@ func (m *matcher) followEqualInputs() (ambiguousID []byte) {
 		m.equalInputs = []*inputRecord{m.input}
 	case index < 0, len(holders) > 0 && (holders[0].hasLost || isAnswered):
 		m.equalInputs = holders
-	case len(holders) == 0, holders[0].getRetryReason() == reasonNone && m.awaitsRetry(exhausted[index]):
+	case len(holders) == 0:
 		m.equalInputs = exhausted[index : index+1]
 	default:
 		m.activateInput(exhausted[index])
@@ -63,12 +63,6 @@ func (m *matcher) followEqualInputs() (ambiguousID []byte) {
 		m.isTaken[maphash.Bytes(m.seed, m.chain.encodeID(record.id))] = true
 	}
 	return nil
-}
-
-// awaitsRetry reports whether record is unfinished, and no run without input can have finished it since.
-func (m *matcher) awaitsRetry(record *inputRecord) bool {
-	reason := record.getRetryReason()
-	return reason > reasonFailed || reason == reasonFailed && record == m.previousInput
 }
 
 // isAtAnsweredStop reports whether the previous run stopped at the chain's latest line.

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -192,14 +191,12 @@ func TestLogHasEachEventOnceAfterRetriesInAnyOrder(t *testing.T) {
 
 func TestRepeatOfAFinishedInputIsNotTakenForAnInterruptedOne(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.appendLines(f.writer, AssumeNothing, "scan_in scan_out")
-	f.interruptLines(f.writer, AssumeNew, "scan_in")
-	position := f.cluster.Log.GetPosition()
-	var err error
-	if f.appendLines(f.writer, AssumeRepeat, "scan_in scan_out"); f.cluster.Log.GetPosition() > position {
-		f.requireLog("scan_in scan_out scan_in scan_out")
-		err = errors.New("the repeat has appended scan_out again")
+	for answer, expected := range map[Assumption]string{AssumeRepeat: "scan_in scan_out scan_in", AssumeNew: "scan_in scan_out scan_in scan_out"} {
+		f := newFixture(t)
+		f.appendLines(f.writer, AssumeNothing, "scan_in scan_out")
+		f.interruptLines(f.writer, AssumeNew, "scan_in")
+		f.requireStop("scan_in scan_out")
+		f.appendLines(f.writer, answer, "scan_in scan_out")
+		f.requireLog(expected)
 	}
-	testutil.ExpectFailure(t, "appended scan_out again", err)
 }

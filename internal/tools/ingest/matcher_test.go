@@ -120,7 +120,8 @@ func TestRetryOfANewInputDoesNotRepeatTheEarlierEqualOne(t *testing.T) {
 	f := newFixture(t)
 	f.appendLines(f.writer, AssumeNothing, "scan1 scan2")
 	f.appendLines(f.reader, AssumeNew, "scan1") // This run ends before its second line.
-	f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
+	f.requireStop("scan1 scan2")
+	f.appendLines(f.writer, AssumeNew, "scan1 scan2")
 	f.requireLog("scan1 scan2 scan1 scan2")
 }
 
