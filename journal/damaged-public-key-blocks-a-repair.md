@@ -6,4 +6,4 @@
 - **Fix:** If no source has a record, the repair fetches another one with the same signer number, and completes the local frame with its key. The result must be on the chain like a fetched record. The key is not written to `.signers`, where intact frames may use its number after a truncation.
 - **Test:** `TestReplicasWithADamagedRecordAndADamagedPublicKeyRepairEachOther`, `TestRepairTakesAPublicKeyFromAnotherRecord`.
 - **Cost:** A failing repair reads its segment once more, and requests up to 8 more records.
-- **Open:** A key that signed no other record of the segment (`TestRepairRestoresThePublicKeyOfASingleRecord`, expected to fail).
+- **Later:** [A key that signed no other record of the segment](bugs/sole-record-of-a-damaged-key.md).

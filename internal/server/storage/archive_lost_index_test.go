@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -30,9 +32,14 @@ func TestLostIndexIsRebuiltDespiteADamagedReferenceAndNextRecord(t *testing.T) {
 			writeFile(fileSystem, name, content)
 		}
 	}
+	// The listing starts with the object of an abandoned history, which has the higher generation.
+	abandoned := sealed.Name{First: 1, LastChainHash: entry.Hash{1}, Generation: 9}
+	f.bucket.objects[f.replicas[0].log.getObjectPrefix()+abandoned.String()] = f.bucket.objects[f.bucket.listSegmentNames()[0]]
 	f.restartReplica(0)
 	replica := f.replicas[0]
 	t.Logf("the first rebuild of the index returned %v", replica.log.catchUpIndex())
-	repairErr := replica.Repair(t.Context(), Damage{Ranges: []Range{{513, 513}}}, listSources(h.getCopy())...)
-	testutil.ExpectFailure(t, "the object of position 512 is not known", errors.Join(repairErr, replica.log.catchUpIndex()))
+	damage := testutil.Must(replica.Scrub(t.Context(), Range{513, size}))
+	repairErr := replica.Repair(t.Context(), damage, listSources(h.getCopy())...)
+	testutil.RequireNoError(t, errors.Join(repairErr, replica.log.catchUpIndex(), f.runArchivers()))
+	f.checkReads(replica, Range{})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -32,7 +33,7 @@ func (s *ShardStore) repairLog(ctx context.Context, log, later *recordLog, damag
 		var err error
 		for _, source := range sources {
 			var r *repair
-			if r, err = s.newRepair(log, later, log.addSignerFallback(source)); err != nil {
+			if r, err = s.newRepair(log, later, log.addSignerFallback(source, true)); err != nil {
 				return err
 			}
 			if err = r.runExclusively(func() error { return r.replaceRange(ctx, positions) }); !entry.GetCode(err).IsIntegrityFailure() {
@@ -150,15 +151,44 @@ func (r *repair) replaceRange(ctx context.Context, positions Range) error {
 	if err != nil {
 		return err
 	}
-	before, beforeHash, err := r.findIntactRow(positions.From-1, -1)
+	var start, end batch.Anchor
+	if end.Position, end.ChainHash, err = r.findIntactRow(positions.To, 1); err != nil {
+		return err
+	}
+	start.Position, start.ChainHash, err = r.findIntactRow(positions.From-1, -1)
+	if errors.Is(err, ErrObjectStore) && start.Position == l.evictedPosition.Load() {
+		start.ChainHash, err = r.restoreLastReference(ctx, end, err)
+	}
 	if err != nil {
 		return err
 	}
-	to, toHash, err := r.findIntactRow(positions.To, 1)
-	if err != nil {
-		return err
+	return r.replaceBetween(ctx, start, end)
+}
+
+// restoreLastReference gives the last evicted segment, whose lost reference has caused referenceErr, the object
+// from which the source's records lead to end. It returns that object's last chain hash.
+func (r *repair) restoreLastReference(ctx context.Context, end batch.Anchor, referenceErr error) (entry.Hash, error) {
+	l := r.log
+	source := l.getSegment(l.evictedPosition.Load())
+	listing, err := l.listObjects(ctx, sealed.Name{First: source.first}.GetSegmentPrefix())
+	err = cmp.Or(err, referenceErr)
+	for _, object := range listing.objects {
+		if err = r.computeAnchors(ctx, batch.Anchor{Position: source.last, ChainHash: object.LastChainHash}, end); err != nil {
+			continue
+		}
+		if _, err = l.fetchDirectory(ctx, &object); err != nil {
+			continue
+		}
+		if _, err := l.setReference(Reference{Object: object}); err != nil {
+			return entry.Hash{}, err
+		}
+		// The index can now reach the damaged record, as the replay up to it requires.
+		if err := l.catchUpIndex(); !isDamage(err) {
+			return object.LastChainHash, err
+		}
+		return object.LastChainHash, nil
 	}
-	return r.replaceBetween(ctx, batch.Anchor{Position: before, ChainHash: beforeHash}, batch.Anchor{Position: to, ChainHash: toHash})
+	return entry.Hash{}, err
 }
 
 // replaceBetween replaces the records after start through end.
@@ -188,6 +218,7 @@ func (r *repair) replaceBetween(ctx context.Context, start, end batch.Anchor) er
 // between the two may be lost, so only this pass lets the next check each page before installing it.
 func (r *repair) computeAnchors(ctx context.Context, start, end batch.Anchor) error {
 	current, hasher := start, chainHasher{shardID: r.log.codec.shardID}
+	r.anchors = nil
 	for current.Position < end.Position {
 		records, err := r.source.FetchRecords(ctx, current.Position+1, end.Position)
 		for i := 0; i < len(records) && err == nil; i++ {

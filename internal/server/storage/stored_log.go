@@ -153,7 +153,7 @@ func (l *StoredLog) ProveRecords(context.Context, []uint64, uint64) ([]verifier.
 
 // AddSignerFallback returns source with the records that it lacks, if only their public key is damaged in the log.
 func (l *StoredLog) AddSignerFallback(source batch.PageSource) batch.PageSource {
-	return l.log.addSignerFallback(source)
+	return l.log.addSignerFallback(source, false)
 }
 
 // ListGenesisTimestamps returns the unchecked values at each offset that the first frame's timestamp can have.
