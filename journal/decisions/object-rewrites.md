@@ -23,3 +23,5 @@ deadline, so the next rewrite starts sooner than that. The deadline is a promise
 
 **Cost.** Erased content stays in the store for most of the deadline, not for 5 minutes, and an outage of the store that outlasts the margin overruns the deadline.
 The bytes rewritten for an erased key are still those of whole objects; see [the measurements](../measurements/growth-on-a-node.md).
+
+The margin has since become [half of the deadline](../bugs/short-outage-overran-the-erasure-deadline.md).

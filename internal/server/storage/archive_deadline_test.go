@@ -20,7 +20,7 @@ func TestRewriteStartsEarlierWithASmallMaintenanceBudget(t *testing.T) {
 	// The two objects take 140 s at the estimate. The limiter keeps its rate.
 	names := f.bucket.listSegmentNames()
 	f.replicas[0].store.options.MaintenanceBytesPerSecond = (len(f.bucket.objects[names[0]]) + len(f.bucket.objects[names[1]])) * rewriteReadCount * rewriteBudgetDivisor / 140
-	f.AdvanceClock(testErasureDeadline - 3*time.Minute)
+	f.AdvanceClock(testErasureDeadline/2 - 2*time.Minute)
 	f.requireRewriteCount(2)
 }
 
@@ -71,7 +71,7 @@ func TestErasureMeetsItsDeadlineAlthoughUploadsFailDuringItsLastMinutes(t *testi
 	}
 	f.AdvanceClock(testErasureDeadline/2 + time.Second)
 	_ = f.runArchivers() // It fails if a rewrite is left.
-	testutil.ExpectFailure(t, "has the erased event", f.findErasedEvent())
+	testutil.RequireNoError(t, f.findErasedEvent())
 }
 
 func TestRestoreUploadsNoEventThatWasErasedSinceItsBackup(t *testing.T) {

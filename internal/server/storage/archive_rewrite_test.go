@@ -60,7 +60,7 @@ func TestSteadyErasureRewritesEachObjectOnceBeforeTheDeadline(t *testing.T) {
 		f.sealSegment()
 		f.AdvanceClock(5 * time.Second)
 	}
-	f.AdvanceClock(8 * time.Minute)
+	f.AdvanceClock(4 * time.Minute)
 	f.requireRewriteCount(0)
 	for _, replica := range f.replicas {
 		if status := replica.archiver.GetStatus(); status.PendingCount > 0 || replica.GetEvictedPosition() != f.GetPosition() || replica.archiver.HasErasedThrough(f.GetPosition()) {
@@ -92,7 +92,7 @@ func TestDeferredRewriteMeetsTheDeadline(t *testing.T) {
 		"a replica restarts":             func(f *rewriteFixture) { f.restartReplica(2) },
 		"the leader is away": func(f *rewriteFixture) {
 			f.replicas[0].isAway = true
-			f.AdvanceClock(testErasureDeadline - 45*time.Second)
+			f.AdvanceClock(testErasureDeadline/2 + 20*time.Second)
 			f.requireRewriteCount(0)
 			f.AdvanceClock(20 * time.Second)
 		},
@@ -114,7 +114,7 @@ func TestTombstoneDuringARewriteCausesNoSecondOne(t *testing.T) {
 	f := newRewriteFixture(t)
 	first := f.eraseNextKey()
 	f.compactAt(first)
-	f.AdvanceClock(testErasureDeadline - 50*time.Second)
+	f.AdvanceClock(testErasureDeadline/2 + 10*time.Second)
 	testutil.Must(f.replicas[0].archiver.RunStep(t.Context()))
 	f.compactAt(f.eraseNextKey())
 	f.requireRewriteCount(2)

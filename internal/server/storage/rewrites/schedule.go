@@ -1,5 +1,5 @@
 // Package rewrites decides when erasure rewrites the objects of a shard. Readers hide erased content
-// at once, so an object waits until its oldest unapplied tombstone nears the erasure deadline, and is
+// at once, so an object waits until its oldest unapplied tombstone is half the erasure deadline old, and is
 // then rewritten with all its tombstones. See journal/decisions/object-rewrites.md.
 package rewrites
 
@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// The last 1/marginDivisor of the deadline, and at least minMargin, is for retries and for a follower's takeover.
-	marginDivisor = 8
+	// The last 1/marginDivisor of the deadline, and at least minMargin, is for an outage of the store and for a follower's takeover.
+	marginDivisor = 2
 	minMargin     = time.Minute
+	// A follower starts 1/takeoverDivisor of the deadline, and at least half of minMargin, after the leader.
+	takeoverDivisor = 16
 	// assumedBytesPerSecond is a low estimate of the rate at which a shard's objects are rewritten and confirmed.
 	assumedBytesPerSecond = 8 << 20
 	// maxBatchCount bounds the commit times that a Schedule remembers within one deadline.
@@ -200,7 +202,7 @@ func (l NodeLoad) estimateDuration(ownBytes int64) time.Duration {
 }
 
 // TakeDueSegments ends the deferrals whose rewrites must start now for all to finish in time, earliest
-// deadline first. A follower leaves half of the margin to the leader, so that normally only the leader uploads.
+// deadline first. A follower leaves the start of the margin to the leader, so that normally only the leader uploads.
 func (s *Schedule) TakeDueSegments(isLeader bool, load NodeLoad) (firstPositions []uint64) {
 	now := s.getTime()
 	s.mutex.Lock()
@@ -210,7 +212,7 @@ func (s *Schedule) TakeDueSegments(isLeader bool, load NodeLoad) (firstPositions
 	})
 	var dueCount int
 	if s.takeoverDelay = 0; !isLeader {
-		s.takeoverDelay = s.getMargin() / 2
+		s.takeoverDelay = max(s.deadline/takeoverDivisor, minMargin/2)
 	}
 	var queuedBytes int64
 	for _, outdated := range s.started {

@@ -25,7 +25,7 @@ func TestBulkErasureStartsEarlyEnoughToMeetTheDeadline(t *testing.T) {
 				schedule.FinishRewrite(uint64(doneCount) + 1)
 			}
 		}
-		if elapsed := now.Sub(start); elapsed < deadline*3/4 || elapsed > deadline*15/16 {
+		if elapsed := now.Sub(start); elapsed < deadline*3/8 || elapsed > deadline*9/16 {
 			t.Errorf("%s: the rewrites end after %s, expected shortly before the margin of the deadline of %s", name, elapsed, deadline)
 		}
 	}
@@ -33,7 +33,7 @@ func TestBulkErasureStartsEarlyEnoughToMeetTheDeadline(t *testing.T) {
 
 func TestTombstoneOfUnknownOrGreatAgeIsNotDeferred(t *testing.T) {
 	schedule, name := NewSchedule(time.Hour, 10, time.Now), sealed.Name{First: 1}
-	schedule.AddTombstone(20, time.Now().Add(-55*time.Minute))
+	schedule.AddTombstone(20, time.Now().Add(-31*time.Minute))
 	schedule.AddTombstone(30, time.Now())
 	for position, expected := range map[uint64]bool{10: false, 20: false, 21: true, 30: true, 31: true} {
 		if schedule.DeferRewrite(name, 1, position); schedule.IsDeferred(name) != expected {
@@ -47,7 +47,7 @@ func TestLaterTombstonesDoNotEndTheDelayOfAFollower(t *testing.T) {
 	schedule := NewSchedule(5*time.Minute, 0, func() time.Time { return now })
 	schedule.AddTombstone(10, now)
 	schedule.DeferRewrite(name, 1, 10)
-	now = now.Add(4*time.Minute + 5*time.Second)
+	now = now.Add(150*time.Second + 5*time.Second)
 	schedule.AddTombstone(20, now)
 	due := schedule.TakeDueSegments(false, NodeLoad{})
 	if schedule.DeferRewrite(name, 1, 10); len(due) > 0 || !schedule.IsDeferred(name) {
@@ -84,8 +84,8 @@ func TestShardsThatShareABudgetAllMeetTheDeadline(t *testing.T) {
 				queue[doneCount].FinishRewrite(1)
 			}
 		}
-		if elapsed := now.Sub(start); elapsed < deadline*3/4 || elapsed > deadline*15/16 {
-			t.Errorf("the rewrites of %d shards end after %s, expected shortly before the deadline of %s", shardCount, elapsed, deadline)
+		if elapsed := now.Sub(start); elapsed < deadline*3/8 || elapsed > deadline*9/16 {
+			t.Errorf("the rewrites of %d shards end after %s, expected shortly before the margin of the deadline of %s", shardCount, elapsed, deadline)
 		}
 	}
 }
