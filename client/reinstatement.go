@@ -22,53 +22,82 @@ func containsRevocation(known []knownRevocation, digest entry.Hash) bool {
 	return slices.ContainsFunc(known, func(revocation knownRevocation) bool { return revocation.digest == digest })
 }
 
-func (c *Client) listRevocations(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey) (known []knownRevocation, _ error) {
+// listRevocations also returns the refusal that a reinstatement by issuer would get, with entry.CodeUnsafeChange.
+func (c *Client) listRevocations(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey) (known []knownRevocation, refusal, _ error) {
 	if state, err := c.getRegistryForRevocations(ctx, shard.GetCountry()); state == nil {
-		return nil, err
+		return nil, nil, err
 	}
 	described, err := c.describeRevokedKey(ctx, shard, issuer, key)
 	for index, listed := range slices.Concat(described.GetRevocations(), described.GetPooledRevocations()) {
 		decoded, err := entry.Decode(listed.GetEntry())
 		if err != nil || decoded.RevokeKey == nil || decoded.RevokeKey.PublicKey != key {
-			return nil, entry.Errorf(entry.CodeMalformedFrame, "shard %s lists an entry that is no revocation of key %s", shard, key)
+			return nil, nil, entry.Errorf(entry.CodeMalformedFrame, "shard %s lists an entry that is no revocation of key %s", shard, key)
 		}
 		if digest := decoded.ComputeDigest(entry.Hash{}); !containsRevocation(known, digest) {
 			known = append(known, knownRevocation{listed.GetEntry(), digest, decoded.RevokeKey.Country != "", listed.GetIsReinstated(), index >= len(described.GetRevocations())})
 		}
 	}
-	return known, err
+	if failure := described.GetReinstatementRefusal(); failure != nil {
+		refusal = entry.Errorf(entry.CodeUnsafeChange, "no shard was changed, because in %s %s", shard, failure.GetMessage())
+	}
+	return known, refusal, err
 }
 
-// Reinstate lets the Client's key grant a revoked key again in the shards of pattern, such as "nl/rtm" or "nl/*". It
+// Reinstate lets the Client's key grant revoked keys again in the shards of pattern, such as "nl/rtm" or "nl/*". It
 // issues no grant. A shard first gets the country's revocations that it lacks, so that no late copy ends the new grant.
-func (c *Client) Reinstate(ctx context.Context, pattern entry.ShardName, key entry.PublicKey) error {
+//
+// It changes no shard if one of them has a live grant that a revocation of one of keys has missed. After any other
+// failure, the error names the shards in which the bars are lifted.
+func (c *Client) Reinstate(ctx context.Context, pattern entry.ShardName, keys ...entry.PublicKey) error {
 	shards, err := c.ResolveShardList(ctx, string(pattern))
 	if err != nil {
 		return err
 	}
-	knownByShard := make([][]knownRevocation, len(shards))
-	failures := MapShards(shards, func(shard entry.ShardName) (err error) {
-		knownByShard[slices.Index(shards, shard)], err = c.listRevocations(ctx, shard, c.getIssuerKey(ctx, shard), key)
-		return err
-	})
-	knownAnywhere := slices.Concat(knownByShard...)
-	return errors.Join(MapShards(shards, func(shard entry.ShardName) error {
-		index := slices.Index(shards, shard)
-		err := failures[index]
-		if err == nil {
-			err = c.reinstateIn(ctx, shard, knownByShard[index], knownAnywhere)
+	plans := MapShards(shards, func(shard entry.ShardName) (plan shardReinstatement) {
+		plan.knownByKey = make([][]knownRevocation, len(keys))
+		for index := 0; index < len(keys) && plan.err == nil && plan.refusal == nil; index++ {
+			plan.knownByKey[index], plan.refusal, plan.err = c.listRevocations(ctx, shard, c.getIssuerKey(ctx, shard), keys[index])
 		}
-		if err != nil {
-			return fmt.Errorf("reinstate key %s in %s: %w", key, shard, err)
+		return plan
+	})
+	knownAnywhere := make([][]knownRevocation, len(keys))
+	for _, plan := range plans {
+		if plan.refusal != nil {
+			return plan.refusal
+		}
+		for index, known := range plan.knownByKey {
+			knownAnywhere[index] = append(knownAnywhere[index], known...)
+		}
+	}
+	failures := MapShards(shards, func(shard entry.ShardName) error {
+		plan := plans[slices.Index(shards, shard)]
+		if plan.err != nil {
+			return fmt.Errorf("list the revocations in %s: %w", shard, plan.err)
+		}
+		for index, key := range keys {
+			if err := c.reinstateIn(ctx, shard, plan.knownByKey[index], knownAnywhere[index]); err != nil {
+				return fmt.Errorf("reinstate key %s in %s: %w", key, shard, err)
+			}
 		}
 		return nil
-	})...)
+	})
+	completed := slices.DeleteFunc(slices.Clone(shards), func(shard entry.ShardName) bool { return failures[slices.Index(shards, shard)] != nil })
+	if err = errors.Join(failures...); err != nil && len(completed) > 0 {
+		return fmt.Errorf("the bars are lifted only in %v: %w", completed, err)
+	}
+	return err
+}
+
+// shardReinstatement has the results of listRevocations in one shard, up to the first key with a refusal or an error.
+type shardReinstatement struct {
+	knownByKey   [][]knownRevocation
+	refusal, err error
 }
 
 // CopyReinstatement is Reinstate in destination for only those revocations of key that are lifted for the Client's key in source.
 func (c *Client) CopyReinstatement(ctx context.Context, source, destination entry.ShardName, key entry.PublicKey) error {
-	lifted, sourceErr := c.listRevocations(ctx, source, c.getIssuerKey(ctx, source), key)
-	known, destinationErr := c.listRevocations(ctx, destination, c.getIssuerKey(ctx, destination), key)
+	lifted, _, sourceErr := c.listRevocations(ctx, source, c.getIssuerKey(ctx, source), key)
+	known, _, destinationErr := c.listRevocations(ctx, destination, c.getIssuerKey(ctx, destination), key)
 	if err := errors.Join(sourceErr, destinationErr); err != nil {
 		return err
 	}
@@ -130,8 +159,8 @@ func (c *Client) planReinstatement(ctx context.Context, shard entry.ShardName, i
 // PlanRootReinstatement returns the entries that let the root keys grant a revoked key again in shard, for Prepare.
 // Like Reinstate, it first gives the shard the revocations that it lacks.
 func (c *Client) PlanRootReinstatement(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]entry.Entry, error) {
-	known, err := c.listRevocations(ctx, shard, entry.PublicKey{}, key)
-	if err != nil {
+	known, refusal, err := c.listRevocations(ctx, shard, entry.PublicKey{}, key)
+	if err := errors.Join(err, refusal); err != nil {
 		return nil, err
 	}
 	substitutes, reinstatements, err := c.planReinstatement(ctx, shard, entry.PublicKey{}, known, nil)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -161,10 +162,24 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 	for _, state := range states[1:] {
 		merged.HasHeldGrant = merged.HasHeldGrant || state.revokedKey.GetHasHeldGrant()
 		merged.HasSubstitute = merged.HasSubstitute || state.revokedKey.GetHasSubstitute()
+		merged.ReinstatementRefusal = cmp.Or(merged.ReinstatementRefusal, state.revokedKey.GetReinstatementRefusal())
 		merged.PooledRevocations = append(merged.PooledRevocations, state.revokedKey.GetPooledRevocations()...)
 		merged.PartialIndexes = append(merged.PartialIndexes, state.revokedKey.GetPartialIndexes()...)
 	}
 	return merged, nil
+}
+
+// ListMissedGrants returns the positions of the live grants of shard that a revocation was meant to end, without their
+// descendants, as any replica of a majority reports them. It needs the read permission.
+func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName) (positions []uint64, _ error) {
+	query := newHeldGrantsQuery(c.signer.GetPublicKey())
+	query.includeMissed = true
+	states, err := c.listAgreedStates(ctx, shard, query, isSameRevokedKey)
+	for _, state := range states {
+		positions = append(positions, state.missedGrants...)
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions), err
 }
 
 // findEarlier returns a saved revocation that makes r redundant in a shard where it would end no grant, or nil.

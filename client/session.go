@@ -52,6 +52,7 @@ type stateQuery struct {
 	includeIssuers    bool
 	includeFormer     bool
 	includeSuccessors bool
+	includeMissed     bool
 	targets           []uint64
 	previousGrant     uint64
 	forPort           entry.ShardName
@@ -77,6 +78,7 @@ type writerState struct {
 	formerGrants     []*api.FormerGrant
 	revokedKey       *api.RevokedKey
 	inheritedCreator uint64
+	missedGrants     []uint64
 	// isPartial reports that the key has further grants.
 	isPartial bool
 	// incompleteAcceptance is not nil if a port could not learn from its country's shard whether the key has accepted further grants.
@@ -281,7 +283,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 	request := &api.GetWriterStateRequest{
 		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
-		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, Pins: c.listRequestPins(route.state, shard, query),
+		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, IncludeMissedGrants: query.includeMissed, Pins: c.listRequestPins(route.state, shard, query),
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {
@@ -306,7 +308,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool) {
 	if isFirst {
 		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
-		s.formerGrants, s.successors = response.GetFormerGrants(), response.GetSuccessors()
+		s.formerGrants, s.successors, s.missedGrants = response.GetFormerGrants(), response.GetSuccessors(), response.GetMissedGrants()
 		s.revokedKey, s.inheritedCreator = response.GetRevokedKey(), response.GetInheritedCreator()
 		if ended := response.GetEndedGrant(); ended != nil {
 			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())

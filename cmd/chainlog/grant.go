@@ -108,11 +108,13 @@ give the values that a line omits.`,
 }
 
 // reinstateAndGrant lifts the revocations of the keys of grants, and runs change, which issues them.
-func (app *application) reinstateAndGrant(ctx context.Context, change shardChange, grants []client.GrantRequest) (err error) {
+func (app *application) reinstateAndGrant(ctx context.Context, change shardChange, grants []client.GrantRequest) error {
 	if change.preparePath == "" {
-		for index := 0; index < len(grants) && err == nil; index++ {
-			err = app.logClient.Reinstate(ctx, entry.ShardName(change.scope.Pattern), grants[index].PublicKey)
+		keys := make([]entry.PublicKey, len(grants))
+		for index := range grants {
+			keys[index] = grants[index].PublicKey
 		}
+		err := app.logClient.Reinstate(ctx, entry.ShardName(change.scope.Pattern), keys...)
 		if entry.GetCode(err) == entry.CodeUnsafeChange { // The grant's key_revoked would hide this cause.
 			return err
 		}

@@ -108,6 +108,9 @@ func (app *application) copyGrants(ctx context.Context, source grantSource, shar
 	for _, grant := range selection.Withdrawn {
 		app.printNotice("skipped the grant of %q: its key or an issuer's was revoked or replaced in %s; 'chainlog grant' can issue it again", grant.Subject, destination)
 	}
+	for _, grant := range selection.Missed {
+		app.printNotice("skipped the grant of %q: a revocation was meant to end grant %d of %s or an ancestor, which 'chainlog status' names", grant.Subject, grant.Position, shard)
+	}
 	for _, grant := range selection.Unaccepted {
 		app.printNotice("the grant of %q allows no entry in %s: its key has not accepted grant %d of %s; 'chainlog grant' can issue it", grant.Subject, destination, grant.Position, shard)
 	}

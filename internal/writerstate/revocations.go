@@ -6,6 +6,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/authority"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -36,6 +37,30 @@ func (q *Query) AddPooledRevocations(state *verifier.Verifier, listPooled func(e
 	q.revokedKey.HasSubstitute = slices.ContainsFunc(pooled, func(revocation *verifier.Revocation) bool {
 		return len(recorded.ListRevocationsOf(entry.GetSubstituteKey(revocation.Digest))) > 0
 	})
+	for _, revocation := range pooled {
+		if err := q.checkReinstatement(state, revocation); err != nil {
+			q.revokedKey.ReinstatementRefusal = transport.EncodeError(err)
+		}
+	}
+}
+
+// checkReinstatement fails if admission would refuse to lift revocation under each of the key's grants that can delegate.
+func (q *Query) checkReinstatement(state *verifier.Verifier, revocation *verifier.Revocation) (refusal *entry.Error) {
+	recorded := state.GetRevocations()
+	// A client first submits a revocation that the shard lacks and accepts, which may end those grants.
+	if recorded.GetRevocation(revocation.Digest) == nil && (revocation.Signer == entry.PublicKey{} || state.HasPermission(revocation.Signer, 0, q.timestamp)) {
+		return nil
+	}
+	for _, issuer := range q.listIssuers() {
+		if grant, _ := state.GetGrant(issuer); issuer != entry.RootGrant && !grant.CanDelegate() {
+			continue
+		}
+		coverage := recorded.GetCoverage(revocation, issuer)
+		if refusal = recorded.CheckMissedGrants(revocation, issuer, q.timestamp); refusal == nil || coverage == authority.CoverageNone || coverage == authority.CoverageReinstated {
+			return nil
+		}
+	}
+	return refusal
 }
 
 // listIssuers returns the positions of the live grants of the request's key.

@@ -194,10 +194,35 @@ func TestCopyOfAMissedGrantIsRefusedWhereItsKeyIsReinstated(t *testing.T) {
 	f.runAs("successor", "shard", "create", "nl/vli").RequireExitCode(t, 0)
 	f.issueGrant("successor", "nl/vli", "revoked", "read", "--reinstate", "--subject", "reader")
 	f.runAs("revoked", "append", "nl/vli").RequireExitCode(t, exitRefused)
-	t.Log(f.runAs("successor", "shard", "copy-grants", "nl/vli", "--from", "nl/ams"))
-	var err error
-	if result := f.runAs("revoked", "append", "nl/vli"); result.ExitCode != exitRefused {
-		err = fmt.Errorf("append has the exit code %d, expected a refusal: %s", result.ExitCode, result)
+	copied := f.runAs("successor", "shard", "copy-grants", "nl/vli", "--from", "nl/ams")
+	f.runAs("revoked", "append", "nl/vli").RequireExitCode(t, exitRefused)
+	if !strings.Contains(copied.String(), "a revocation was meant to end grant") {
+		t.Fatalf("expected a notice of the skipped grant: %s", copied)
 	}
-	testutil.ExpectFailure(t, "append has the exit code 0,", err)
+}
+
+func TestCopySkipsAMissedGrantThatItsKeyRotatedAway(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/*", "revoked", "append")
+	f.issueGrant("admin", "nl/ams", "scanner", "append")
+	f.runAs("revoked", "rotate", "nl/ams", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
+	f.runAs("thief", "append", "nl/ams").RequireExitCode(t, 0)
+	f.MustRun("", "rotate", "nl/ams", "--new-public-key", f.getKey("successor"))
+	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("revoked")).RequireExitCode(t, exitRefused)
+	f.MustRun("", "rotate", "nl/_registry", "--new-public-key", f.getKey("successor"))
+	f.runAs("successor", "shard", "create", "nl/vli", "--grants-from", "nl/ams").RequireExitCode(t, 0)
+	f.runAs("thief", "append", "nl/vli").RequireExitCode(t, exitRefused)
+	f.runAs("scanner", "append", "nl/vli").RequireExitCode(t, 0)
+}
+
+func TestRefusedReinstatementLiftsTheBarInNoShard(t *testing.T) {
+	f := startFixtureWithoutCountryShard(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/*", "revoked", "append")
+	f.MustRun("", "rotate", "nl/ams", "--new-public-key", f.getKey("successor"))
+	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("revoked")).RequireExitCode(t, exitRefused)
+	f.MustRun("", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor"))
+	f.requireRefusal("unsafe_change", "successor", "grant", "nl/*", "--public-key", f.getKey("revoked"), "--subject", "revoked", "--allow", "read", "--reinstate")
+	f.requireBarred("successor", "nl/rtm", "revoked")
 }

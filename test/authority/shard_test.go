@@ -380,6 +380,18 @@ func TestCopyKeepsThePendingCopyOfAConcurrentOne(t *testing.T) {
 		testutil.RequireNoError(t, result.Err)
 	}
 	// This is the last entry of the paused copy.
-	err := f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err
-	testutil.ExpectFailure(t, string(entry.CodeInvalidTarget), err)
+	testutil.RequireNoError(t, f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err)
+	f.requireGrantCounts("nl/rtm", map[string]int{"other": 1, "paused": 1})
+	f.appendEvent("paused", "nl/rtm")
+}
+
+func TestCopyKeepsAPendingCopyFromAnotherSource(t *testing.T) {
+	f := startFixture(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.issueGrant("admin", "nl/ams", "other", "append")
+	pending := f.issuePendingCopy("paused")
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl/ams")
+	f.requireGrantCounts("nl/rtm", map[string]int{"other": 1, "paused": 0})
+	testutil.RequireNoError(t, f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err)
+	f.appendEvent("paused", "nl/rtm")
 }

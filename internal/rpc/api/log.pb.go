@@ -821,8 +821,10 @@ type GetWriterStateRequest struct {
 	Pins []*Pin `protobuf:"bytes,81,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Fill each grant's issuer_key.
 	IncludeIssuers bool `protobuf:"varint,82,opt,name=include_issuers,json=includeIssuers,proto3" json:"include_issuers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Fill missed_grants. It needs the read permission.
+	IncludeMissedGrants bool `protobuf:"varint,120,opt,name=include_missed_grants,json=includeMissedGrants,proto3" json:"include_missed_grants,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetWriterStateRequest) Reset() {
@@ -946,6 +948,13 @@ func (x *GetWriterStateRequest) GetIncludeIssuers() bool {
 	return false
 }
 
+func (x *GetWriterStateRequest) GetIncludeMissedGrants() bool {
+	if x != nil {
+		return x.IncludeMissedGrants
+	}
+	return false
+}
+
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A public key.
@@ -1030,8 +1039,10 @@ type GetWriterStateResponse struct {
 	// The port reached no replica of its country's shard, where the key may have accepted further
 	// grants. If none of grants allows an entry, repeat the call instead of refusing the entry.
 	IsAcceptanceIncomplete bool `protobuf:"varint,82,opt,name=is_acceptance_incomplete,json=isAcceptanceIncomplete,proto3" json:"is_acceptance_incomplete,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The live grants of all keys that a revocation was meant to end, without their descendants. Replicas may differ.
+	MissedGrants  []uint64 `protobuf:"varint,120,rep,packed,name=missed_grants,json=missedGrants,proto3" json:"missed_grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWriterStateResponse) Reset() {
@@ -1162,6 +1173,13 @@ func (x *GetWriterStateResponse) GetIsAcceptanceIncomplete() bool {
 	return false
 }
 
+func (x *GetWriterStateResponse) GetMissedGrants() []uint64 {
+	if x != nil {
+		return x.MissedGrants
+	}
+	return nil
+}
+
 type RevokedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the shard accepts a revocation by public_key.
@@ -1183,8 +1201,10 @@ type RevokedKey struct {
 	PartialIndexes []uint32 `protobuf:"varint,122,rep,packed,name=partial_indexes,json=partialIndexes,proto3" json:"partial_indexes,omitempty"`
 	// Whether the shard has a substitute for a revocation of the key, so that some issuer may be free to grant it.
 	HasSubstitute bool `protobuf:"varint,123,opt,name=has_substitute,json=hasSubstitute,proto3" json:"has_substitute,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Why the shard would refuse a reinstatement by public_key, if a revocation has missed a grant. Replicas may differ.
+	ReinstatementRefusal *Error `protobuf:"bytes,124,opt,name=reinstatement_refusal,json=reinstatementRefusal,proto3" json:"reinstatement_refusal,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RevokedKey) Reset() {
@@ -1278,6 +1298,13 @@ func (x *RevokedKey) GetHasSubstitute() bool {
 		return x.HasSubstitute
 	}
 	return false
+}
+
+func (x *RevokedKey) GetReinstatementRefusal() *Error {
+	if x != nil {
+		return x.ReinstatementRefusal
+	}
+	return nil
 }
 
 type KeyRevocation struct {
@@ -3491,7 +3518,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\frequire_open\x18F \x01(\bR\vrequireOpen\"]\n" +
 	"\x11GetLeaderResponse\x12/\n" +
 	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\x12\x17\n" +
-	"\amove_to\x18P \x01(\tR\x06moveTo\"\xe9\x03\n" +
+	"\amove_to\x18P \x01(\tR\x06moveTo\"\x9d\x04\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3508,10 +3535,11 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevoked_key\x18P \x01(\fR\n" +
 	"revokedKey\x12$\n" +
 	"\x04pins\x18Q \x03(\v2\x10.chainlog.v1.PinR\x04pins\x12'\n" +
-	"\x0finclude_issuers\x18R \x01(\bR\x0eincludeIssuers\"7\n" +
+	"\x0finclude_issuers\x18R \x01(\bR\x0eincludeIssuers\x122\n" +
+	"\x15include_missed_grants\x18x \x01(\bR\x13includeMissedGrants\"7\n" +
 	"\x03Pin\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\xc0\x05\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xe5\x05\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -3533,7 +3561,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\vrevoked_key\x18P \x01(\v2\x17.chainlog.v1.RevokedKeyR\n" +
 	"revokedKey\x12+\n" +
 	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
-	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\"\x9a\x03\n" +
+	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\x12#\n" +
+	"\rmissed_grants\x18x \x03(\x04R\fmissedGrants\"\xe3\x03\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
@@ -3545,7 +3574,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"formerKeys\x12I\n" +
 	"\x12pooled_revocations\x18y \x03(\v2\x1a.chainlog.v1.KeyRevocationR\x11pooledRevocations\x12'\n" +
 	"\x0fpartial_indexes\x18z \x03(\rR\x0epartialIndexes\x12%\n" +
-	"\x0ehas_substitute\x18{ \x01(\bR\rhasSubstitute\"J\n" +
+	"\x0ehas_substitute\x18{ \x01(\bR\rhasSubstitute\x12G\n" +
+	"\x15reinstatement_refusal\x18| \x01(\v2\x12.chainlog.v1.ErrorR\x14reinstatementRefusal\"J\n" +
 	"\rKeyRevocation\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
 	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +
@@ -3813,42 +3843,43 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	13, // 14: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
 	14, // 15: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
 	14, // 16: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
-	19, // 17: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	28, // 18: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	31, // 19: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 20: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 21: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 22: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 23: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 24: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	20, // 25: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	22, // 26: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	24, // 27: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	26, // 28: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	29, // 29: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	32, // 30: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	34, // 31: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	36, // 32: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	38, // 33: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	40, // 34: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 35: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 36: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	12, // 37: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	21, // 38: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	23, // 39: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	25, // 40: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	27, // 41: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	30, // 42: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	33, // 43: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	35, // 44: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	37, // 45: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	39, // 46: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	41, // 47: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 17: chainlog.v1.RevokedKey.reinstatement_refusal:type_name -> chainlog.v1.Error
+	19, // 18: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	28, // 19: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	31, // 20: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 21: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 22: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 23: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 24: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 25: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	20, // 26: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	22, // 27: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	24, // 28: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	26, // 29: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	29, // 30: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	32, // 31: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	34, // 32: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	36, // 33: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	38, // 34: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	40, // 35: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 36: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 37: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	12, // 38: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	21, // 39: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	23, // 40: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	25, // 41: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	27, // 42: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	30, // 43: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	33, // 44: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	35, // 45: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	37, // 46: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	39, // 47: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	41, // 48: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }

@@ -3,6 +3,7 @@ package revocations
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -61,6 +62,14 @@ func (t *CopyTracker) CheckCopies(state *verifier.Verifier, timestamp int64) err
 		return fmt.Errorf("%d revocations may have missed flattened copies in %s; the replica has yet to read the other shards' rotations", len(t.pending), state.GetShardName())
 	}
 	return nil
+}
+
+// ListMissedCopies returns the positions of the missed copies as of the last CheckCopies. It fails while a revocation awaits its comparison.
+func (t *CopyTracker) ListMissedCopies() ([]uint64, error) {
+	if len(t.pending) > 0 {
+		return nil, entry.Errorf(entry.CodeNotReady, "this replica of shard %s has yet to read the other shards' rotations, to find the flattened copies that a revocation has missed", t.state.GetShardName())
+	}
+	return slices.Collect(maps.Keys(t.missed)), nil
 }
 
 // GetPendingComparison returns the revocations that await their comparison as of the last CheckCopies.

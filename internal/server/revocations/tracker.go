@@ -129,6 +129,12 @@ func (t *Tracker) CheckConvergence(timestamp int64) error {
 	return nil
 }
 
+// ListMissedGrants returns the positions of the live grants of state that a revocation of the pool was meant to end.
+func (t *Tracker) ListMissedGrants(state *verifier.Verifier, timestamp int64) []uint64 {
+	t.findMissing(state, timestamp)
+	return slices.Collect(maps.Keys(t.findMissedGrants(timestamp)))
+}
+
 // findMissedGrants maps the position of each live grant that a revocation was meant to end to the revoked key.
 func (t *Tracker) findMissedGrants(timestamp int64) map[uint64]entry.PublicKey {
 	missed := map[uint64]entry.PublicKey{}

@@ -137,7 +137,7 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	if err := s.checkRoute(entry.ShardName(request.GetForPort())); err != nil {
 		return nil, err
 	}
-	if key != caller.PublicKey && !s.name.IsRegistry() {
+	if (key != caller.PublicKey || request.GetIncludeMissedGrants()) && !s.name.IsRegistry() {
 		if err := s.Authorize(caller, entry.PermissionRead); err != nil {
 			return nil, err
 		}
@@ -165,7 +165,10 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	query.AllowsNewIssuer = s.env.GetRegistry().GetFeatureLevel() < entry.FeatureLevelRecordedFacts
 	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments, FetchCountryPins: s.newCountryPinFetcher(ctx, key, request.GetPins())})
 	if err == nil {
-		return response, nil
+		if request.GetIncludeMissedGrants() {
+			response.MissedGrants, err = s.listMissedGrants()
+		}
+		return response, err
 	}
 	if errors.Is(err, storage.ErrNotStored) {
 		s.lacksHistory.Notify()

@@ -114,6 +114,15 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 	return nil
 }
 
+// listMissedGrants returns the grants that the problems revocation_missing and revocation_incomplete name.
+func (s *Runner) listMissedGrants() ([]uint64, error) {
+	s.verifierMutex.Lock()
+	defer s.verifierMutex.Unlock()
+	s.updateCopyProblem()
+	copies, err := s.copies.ListMissedCopies()
+	return append(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())...), err
+}
+
 // CheckPooledRevocations implements commit.Target.
 func (t *commitTarget) CheckPooledRevocations(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
 	return t.env.Revocations.CheckAdmission(state, prepared, timestamp)

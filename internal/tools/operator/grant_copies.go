@@ -25,7 +25,7 @@ type grantHolder struct {
 // It issues each copy to a pending key, selects again, and only then rotates the copy to its holder. A revocation or
 // rotation checks the destination for pending copies after its last entry. So either it fails, or the second selection sees it.
 func CopyGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, originals []entry.GrantState) (results []client.Result, copyCount int) {
-	copier := grantCopier{client: logClient, source: source, destination: destination}
+	copier := grantCopier{client: logClient, source: source, destination: destination, isUsed: map[uint64]bool{}}
 	var err error
 	for err == nil && len(originals) > 0 {
 		var copies []pendingCopy
@@ -35,7 +35,7 @@ func CopyGrants(ctx context.Context, logClient *client.Client, source, destinati
 		originals, err = copier.activateCopies(ctx, copies)
 	}
 	if err == nil {
-		err = copier.revokePendingCopies(ctx)
+		err = copier.settlePendingCopies(ctx)
 	}
 	if err != nil {
 		copier.results = append(copier.results, client.Result{Outcome: client.Refused, Err: err})
@@ -61,6 +61,8 @@ type grantCopier struct {
 	source, destination entry.ShardName
 	results             []client.Result
 	copyCount           int
+	// isUsed has the positions of the pending copies that this call has issued or taken over.
+	isUsed map[uint64]bool
 }
 
 // pendingCopy is a grant in the destination that the pending key of original's holder holds.
@@ -78,7 +80,8 @@ func (c *grantCopier) addResult(original *entry.GrantState, result client.Result
 	c.results = append(c.results, result)
 }
 
-// issuePendingCopies skips the originals whose key already holds an equal grant.
+// issuePendingCopies skips the originals whose key already holds an equal grant. It takes over an equal pending copy
+// of an interrupted or concurrent call.
 func (c *grantCopier) issuePendingCopies(ctx context.Context, originals []entry.GrantState) (copies []pendingCopy, _ error) {
 	if err := CheckCopySupported(ctx, c.client, c.destination.GetCountry()); err != nil {
 		return nil, err
@@ -94,7 +97,7 @@ func (c *grantCopier) issuePendingCopies(ctx context.Context, originals []entry.
 		return nil, err
 	}
 	var missing []entry.GrantState
-	var entries []entry.Entry
+	var pendingGrants []entry.Grant
 	for i, result := range existing {
 		if result.Outcome == client.Saved {
 			c.addResult(&originals[i], result)
@@ -102,11 +105,11 @@ func (c *grantCopier) issuePendingCopies(ctx context.Context, originals []entry.
 		}
 		pending := originals[i].Grant
 		pending.PublicKey = pending.PublicKey.DerivePendingKey()
-		missing, entries = append(missing, originals[i]), append(entries, entry.Entry{Kind: entry.KindGrant, NewGrant: &pending})
+		missing, pendingGrants = append(missing, originals[i]), append(pendingGrants, pending)
 	}
-	for i, result := range c.client.AppendEntries(ctx, c.destination, entries...) {
+	for i, result := range c.client.Grant(ctx, c.destination, pendingGrants...) {
 		if result.Err == nil {
-			copies = append(copies, pendingCopy{missing[i], result})
+			copies, c.isUsed[result.Receipt.Position] = append(copies, pendingCopy{missing[i], result}), true
 		} else if entry.GetCode(result.Err) != entry.CodeInvalidTarget { // The grant has expired since the source's last entry.
 			c.addResult(&missing[i], result)
 		}
@@ -156,19 +159,44 @@ func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) 
 	return changed, nil
 }
 
-// revokePendingCopies ends the pending copies that the client's key has issued, including those of an interrupted call.
-func (c *grantCopier) revokePendingCopies(ctx context.Context) error {
-	state, err := c.client.GetConfirmedVerifier(ctx, c.destination)
-	if err != nil {
+// settlePendingCopies revokes the remaining pending copies of this call, and those of other calls whose original has ended
+// or changed in the source. A revocation has no condition, so it could hit a copy that a concurrent call has just activated.
+// It therefore activates those whose original is still selected, and leaves those from another source.
+func (c *grantCopier) settlePendingCopies(ctx context.Context) error {
+	copies, err := c.listPendingCopies(ctx)
+	if err != nil || len(copies) == 0 {
 		return err
 	}
-	var revocations []entry.Entry
-	for _, grant := range state.ListGrants() {
-		if !grant.PublicKey.IsPending() || !grant.IsLive(state.GetTimestamp()) {
-			continue
+	selection, selectionErr := SelectGrants(ctx, c.client, c.source, c.destination)
+	history, historyErr := fetchGrantHistory(ctx, c.client, c.source)
+	if err := errors.Join(selectionErr, historyErr); err != nil {
+		return err
+	}
+	originals, isFromSource := map[grantHolder][]entry.Grant{}, map[grantHolder]bool{}
+	for _, original := range selection.Own {
+		holder := grantHolder{original.PublicKey.DerivePendingKey(), original.Subject}
+		originals[holder] = append(originals[holder], original.Grant)
+	}
+	for _, grant := range history {
+		for _, key := range grant.keys {
+			isFromSource[grantHolder{key.DerivePendingKey(), grant.subject}] = true
 		}
-		if issuer, _ := state.GetGrant(grant.Parent); issuer.PublicKey == c.client.GetSigner().GetPublicKey() {
-			revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: grant.Position}})
+	}
+	var rotations, revocations []entry.Entry
+	for _, pending := range copies {
+		holder := grantHolder{pending.PublicKey, pending.Subject}
+		index := slices.IndexFunc(originals[holder], func(original entry.Grant) bool { return pending.CheckWithin(&original) == nil })
+		if index >= 0 && !c.isUsed[pending.Position] {
+			rotations = append(rotations, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: pending.Position, PublicKey: originals[holder][index].PublicKey}})
+		} else if isFromSource[holder] {
+			revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: pending.Position}})
+		}
+	}
+	for i, result := range c.client.AppendEntries(ctx, c.destination, rotations...) {
+		if code := entry.GetCode(result.Err); code == entry.CodeKeyRevoked {
+			revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: rotations[i].Rotate.Grant}})
+		} else if code != entry.CodeInvalidTarget && code != entry.CodeInvalidKey { // Another command has ended or rotated the copy.
+			err = cmp.Or(err, result.Err)
 		}
 	}
 	for _, result := range c.client.AppendEntries(ctx, c.destination, revocations...) {
@@ -177,6 +205,23 @@ func (c *grantCopier) revokePendingCopies(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// listPendingCopies returns the live pending copies that the client's key has issued in the destination.
+func (c *grantCopier) listPendingCopies(ctx context.Context) (copies []entry.GrantState, _ error) {
+	state, err := c.client.GetConfirmedVerifier(ctx, c.destination)
+	if err != nil {
+		return nil, err
+	}
+	for _, grant := range state.ListGrants() {
+		if !grant.PublicKey.IsPending() || !grant.IsLive(state.GetTimestamp()) {
+			continue
+		}
+		if issuer, _ := state.GetGrant(grant.Parent); issuer.PublicKey == c.client.GetSigner().GetPublicKey() {
+			copies = append(copies, grant.GrantState)
+		}
+	}
+	return copies, nil
 }
 
 // CheckEarlierCopies fails if the client's key has issued a live grant in destination whose holder was revoked or

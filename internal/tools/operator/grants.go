@@ -23,6 +23,8 @@ type GrantSelection struct {
 	OtherCount int
 	// Withdrawn are the grants whose key has lost a grant in the destination.
 	Withdrawn []entry.GrantState
+	// Missed are the grants that a revocation was meant to end in the source, and their descendants.
+	Missed []entry.GrantState
 	// Unaccepted are the rotated grants whose key has accepted neither them nor their subject.
 	// Own has only their read permission, because the key would accept a copy from the operator.
 	Unaccepted []entry.GrantState
@@ -36,6 +38,15 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 		if history, err = fetchGrantHistory(ctx, logClient, destination); err != nil {
 			return selection, fmt.Errorf("read the revocations in %s: %w", destination, err)
 		}
+	}
+	// This precedes the state, so that a missed grant that ends between the two calls is not selected.
+	missed, err := logClient.ListMissedGrants(ctx, source)
+	if err != nil {
+		return selection, err
+	}
+	isMissed := map[uint64]bool{}
+	for _, position := range missed {
+		isMissed[position] = true
 	}
 	state, err := logClient.GetConfirmedVerifier(ctx, source)
 	if err != nil {
@@ -60,6 +71,7 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 	// isDelegated marks the descendants of the key's grants. One that has come back to the key is still its issuer's to revoke.
 	isDelegated := map[uint64]bool{}
 	for _, grant := range grants { // A parent precedes its children.
+		isMissed[grant.Position] = isMissed[grant.Position] || isMissed[grant.Parent]
 		if grant.PublicKey == key && !isUnaccepted[grant.Position] && !isDelegated[grant.Parent] {
 			isOwnIssuer[grant.Position] = true
 			continue
@@ -68,6 +80,8 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 		case grant.PublicKey == key:
 		case !isOwnIssuer[grant.Parent]:
 			selection.OtherCount++
+		case isMissed[grant.Position]:
+			selection.Missed = append(selection.Missed, grant.GrantState)
 		case isWithdrawn[grant.Position]:
 			selection.Withdrawn = append(selection.Withdrawn, grant.GrantState)
 		case isUnaccepted[grant.Position] && !isAcceptedSubject[grantHolder{grant.PublicKey, grant.Subject}] && len(grant.Rotations) > 0 && grant.Permissions != entry.PermissionRead:
