@@ -10,8 +10,7 @@
 
 A first fix compared the positions of the grant and the substitute. Two further tests showed that it reported valid copies and rotations, and missed ports, recorded revocations and copies of the missed grant.
 
-**Open.** A further test found that `shard copy-grants` copies a missed grant to a shard where the key is already reinstated, as in 9733fbd. `TestCopyOfAMissedGrantIsRefusedWhereItsKeyIsReinstated` is the expected failure. The candidate is to skip such grants in the source.
-A refused `grant 'nl/*' --reinstate` also lifts the bar in the other shards without saying so, and a repeat completes it.
+A further test found that [a copy revived such a grant](copy-revived-a-missed-grant.md), and that [a refusal lifted the other shards' bars](refused-reinstatement-lifted-other-bars.md).
 
 **Tests.** `TestReinstatementIsRefusedWhileAMissedGrantIsLive`, `TestStatusAcceptsTheCopiedGrantOfAReinstatedKey` and `TestAdmissionAndStatusMatchTheModelOfRevocations`.
 

@@ -31,7 +31,7 @@ step 3 fails on a revoked grant, and `CheckKeyReuse` refuses it on one that was 
 - It needs feature level 2: older nodes neither list pending copies nor track former keys.
 - After a killed copy, `rotate` and `revoke` of its keys take effect but fail, until the issuer repeats the copy or the named grant is ended.
   Any broker can cause that failure by a grant to a pending key, as it can by an unsolicited grant to the key itself.
-- Two concurrent copies by one key to one shard can revoke each other's pending copies. That is reported, and a repeat finishes them.
+- Two concurrent copies by one key to one shard [at first revoked each other's pending copies](../bugs/concurrent-copies-revoked-each-other.md).
 
 ## Changed tests
 
