@@ -108,3 +108,16 @@ func TestCompactNamesAStoreWhoseURLWasReplacedByAnother(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "the replaced store keeps its chunks", err)
 }
+
+func TestAddedNodeHasTheStoresOfTheCountry(t *testing.T) {
+	t.Parallel()
+	cluster, _, second := startClusterWithTwoStores(t)
+	// One node's settings do not decide.
+	restartWithConfig(t, cluster, cluster.Nodes[0], func(config *node.Config) { config.SecondObjectStore = "" })
+	directory := t.TempDir()
+	cluster.MustRun("", "node", "add", "nl", "nl-4", "--address", testutil.Must(cluster.Ports.AllocateAddress()), "--failure-domain", "d", "--directory", directory)
+	config := testutil.Must(node.LoadConfig(filepath.Join(directory, "node.json")))
+	if config.ObjectStore != getStoreURL(cluster) || config.SecondObjectStore != "file://"+second {
+		t.Fatalf("the added node has the stores %q and %q, expected %q and %q", config.ObjectStore, config.SecondObjectStore, getStoreURL(cluster), "file://"+second)
+	}
+}

@@ -1614,6 +1614,95 @@ func (x *PlanRecoveryResponse) GetHasMoreGrants() bool {
 	return false
 }
 
+type GetStoreSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStoreSettingsRequest) Reset() {
+	*x = GetStoreSettingsRequest{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStoreSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStoreSettingsRequest) ProtoMessage() {}
+
+func (x *GetStoreSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStoreSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetStoreSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+// The members of `node.json` with the same names, or empty strings.
+type GetStoreSettingsResponse struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ObjectStore       string                 `protobuf:"bytes,1,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	SecondObjectStore string                 `protobuf:"bytes,2,opt,name=second_object_store,json=secondObjectStore,proto3" json:"second_object_store,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GetStoreSettingsResponse) Reset() {
+	*x = GetStoreSettingsResponse{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStoreSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStoreSettingsResponse) ProtoMessage() {}
+
+func (x *GetStoreSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStoreSettingsResponse.ProtoReflect.Descriptor instead.
+func (*GetStoreSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetStoreSettingsResponse) GetObjectStore() string {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return ""
+}
+
+func (x *GetStoreSettingsResponse) GetSecondObjectStore() string {
+	if x != nil {
+		return x.SecondObjectStore
+	}
+	return ""
+}
+
 type TakeOverStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1625,7 +1714,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1726,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1739,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1677,7 +1766,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1778,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1791,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1723,7 +1812,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1824,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1837,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1774,7 +1863,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1875,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1888,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1824,7 +1913,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1925,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1938,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1892,7 +1981,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1993,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2006,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -2064,7 +2153,11 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x04plan\x18\x01 \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x16\n" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\x12&\n" +
-	"\x0fhas_more_grants\x18\x04 \x01(\bR\rhasMoreGrants\"S\n" +
+	"\x0fhas_more_grants\x18\x04 \x01(\bR\rhasMoreGrants\"\x19\n" +
+	"\x17GetStoreSettingsRequest\"m\n" +
+	"\x18GetStoreSettingsResponse\x12!\n" +
+	"\fobject_store\x18\x01 \x01(\tR\vobjectStore\x12.\n" +
+	"\x13second_object_store\x18\x02 \x01(\tR\x11secondObjectStore\"S\n" +
 	"\x14TakeOverStoreRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\"-\n" +
@@ -2082,7 +2175,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x10resumed_position\x18\x05 \x01(\x04R\x0fresumedPositionJ\x04\b\x04\x10\x05R\x0fprefix_position\"L\n" +
 	"\x16ListLiveGrantsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06grants\x18\x02 \x03(\fR\x06grants2\xf6\x06\n" +
+	"\x06grants\x18\x02 \x03(\fR\x06grants2\xd7\a\n" +
 	"\fAdminService\x12O\n" +
 	"\tGetStatus\x12\x1d.chainlog.v1.GetStatusRequest\x1a\x1e.chainlog.v1.GetStatusResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x10CompareChainHash\x12$.chainlog.v1.CompareChainHashRequest\x1a%.chainlog.v1.CompareChainHashResponse\"\x03\x90\x02\x01\x12_\n" +
@@ -2091,7 +2184,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\fStoreRecords\x12 .chainlog.v1.StoreRecordsRequest\x1a!.chainlog.v1.StoreRecordsResponse\x12D\n" +
 	"\aRecover\x12\x1b.chainlog.v1.RecoverRequest\x1a\x1c.chainlog.v1.RecoverResponse\x12S\n" +
 	"\fPlanRecovery\x12 .chainlog.v1.PlanRecoveryRequest\x1a!.chainlog.v1.PlanRecoveryResponse\x12Y\n" +
-	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12V\n" +
+	"\x0eListLiveGrants\x12\".chainlog.v1.ListLiveGrantsRequest\x1a#.chainlog.v1.ListLiveGrantsResponse\x12_\n" +
+	"\x10GetStoreSettings\x12$.chainlog.v1.GetStoreSettingsRequest\x1a%.chainlog.v1.GetStoreSettingsResponse\x12V\n" +
 	"\rTakeOverStore\x12!.chainlog.v1.TakeOverStoreRequest\x1a\".chainlog.v1.TakeOverStoreResponse\x12e\n" +
 	"\x12TransferLeadership\x12&.chainlog.v1.TransferLeadershipRequest\x1a'.chainlog.v1.TransferLeadershipResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
@@ -2107,7 +2201,7 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
@@ -2132,12 +2226,14 @@ var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*RecoveryPlan)(nil),               // 20: chainlog.v1.RecoveryPlan
 	(*PlanRecoveryRequest)(nil),        // 21: chainlog.v1.PlanRecoveryRequest
 	(*PlanRecoveryResponse)(nil),       // 22: chainlog.v1.PlanRecoveryResponse
-	(*TakeOverStoreRequest)(nil),       // 23: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 24: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 25: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 26: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 27: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 28: chainlog.v1.ListLiveGrantsResponse
+	(*GetStoreSettingsRequest)(nil),    // 23: chainlog.v1.GetStoreSettingsRequest
+	(*GetStoreSettingsResponse)(nil),   // 24: chainlog.v1.GetStoreSettingsResponse
+	(*TakeOverStoreRequest)(nil),       // 25: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 26: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 27: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 28: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 29: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 30: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
@@ -2160,21 +2256,23 @@ var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	16, // 17: chainlog.v1.AdminService.StoreRecords:input_type -> chainlog.v1.StoreRecordsRequest
 	18, // 18: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
 	21, // 19: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
-	27, // 20: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	23, // 21: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	25, // 22: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 23: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	11, // 24: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	13, // 25: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	15, // 26: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	17, // 27: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
-	19, // 28: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	22, // 29: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
-	28, // 30: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	24, // 31: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	26, // 32: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
+	29, // 20: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	23, // 21: chainlog.v1.AdminService.GetStoreSettings:input_type -> chainlog.v1.GetStoreSettingsRequest
+	25, // 22: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	27, // 23: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 24: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	11, // 25: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	13, // 26: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	15, // 27: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	17, // 28: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
+	19, // 29: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	22, // 30: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	30, // 31: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	24, // 32: chainlog.v1.AdminService.GetStoreSettings:output_type -> chainlog.v1.GetStoreSettingsResponse
+	26, // 33: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	28, // 34: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	24, // [24:35] is the sub-list for method output_type
+	13, // [13:24] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -2194,7 +2292,7 @@ func file_chainlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

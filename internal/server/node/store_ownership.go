@@ -88,6 +88,12 @@ func (n *Node) checkOwnershipOf(ctx context.Context, hosted *hostedShard, bucket
 	return err
 }
 
+// GetStoreSettings implements apiconnect.AdminServiceHandler.
+func (s *adminService) GetStoreSettings(ctx context.Context, _ *connect.Request[api.GetStoreSettingsRequest]) (*connect.Response[api.GetStoreSettingsResponse], error) {
+	_, err := s.authorizeOperator(ctx, string(s.registry.GetVersion().GetName()))
+	return newResponse(&api.GetStoreSettingsResponse{ObjectStore: s.config.ObjectStore, SecondObjectStore: s.config.SecondObjectStore}, err)
+}
+
 // TakeOverStore implements apiconnect.AdminServiceHandler.
 func (s *adminService) TakeOverStore(ctx context.Context, request *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error) {
 	hosted, err := s.authorizeOperator(ctx, request.Msg.Shard)

@@ -56,6 +56,7 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 		}
 		files.Signer = entry.GenerateSigner()
 	}
+	files.ConfigureNode = o.fetchStoreSettings(ctx, state).configureNode
 	if err := files.Write(directory); err != nil {
 		return entry.Node{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
@@ -43,6 +44,39 @@ func (o *Operator) StoreRegistry(ctx context.Context) error {
 		}
 		return "", err
 	})
+}
+
+// storeSettings are the URLs of a node's object stores.
+type storeSettings struct{ first, second string }
+
+func (s storeSettings) configureNode(config *node.Config) {
+	config.ObjectStore, config.SecondObjectStore = s.first, s.second
+}
+
+// fetchStoreSettings returns the settings that a majority of the registry's replicas reports, or zero. A node sends
+// records to those URLs, so one answer does not suffice.
+func (o *Operator) fetchStoreSettings(ctx context.Context, state *registry.State) storeSettings {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	replicas := state.ListReplicaNodes(state.GetName())
+	answers := make(chan storeSettings, len(replicas))
+	for _, replica := range replicas {
+		go func() {
+			var response *api.GetStoreSettingsResponse
+			if service, err := getAdminService(ctx, o.Client, o.Country, replica.Name); err == nil {
+				response, _ = transport.Call(ctx, service.GetStoreSettings, &api.GetStoreSettingsRequest{}) // A failure counts as no store.
+			}
+			answers <- storeSettings{response.GetObjectStore(), response.GetSecondObjectStore()}
+		}()
+	}
+	answerCounts := map[storeSettings]int{}
+	for range replicas {
+		settings := <-answers
+		if answerCounts[settings]++; answerCounts[settings] > len(replicas)/2 {
+			return settings
+		}
+	}
+	return storeSettings{}
 }
 
 // countObjectStores returns the number of stores that a node may have and, less only for an earlier release, that it is known to have.

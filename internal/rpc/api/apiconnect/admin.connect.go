@@ -54,6 +54,9 @@ const (
 	// AdminServiceListLiveGrantsProcedure is the fully-qualified name of the AdminService's
 	// ListLiveGrants RPC.
 	AdminServiceListLiveGrantsProcedure = "/chainlog.v1.AdminService/ListLiveGrants"
+	// AdminServiceGetStoreSettingsProcedure is the fully-qualified name of the AdminService's
+	// GetStoreSettings RPC.
+	AdminServiceGetStoreSettingsProcedure = "/chainlog.v1.AdminService/GetStoreSettings"
 	// AdminServiceTakeOverStoreProcedure is the fully-qualified name of the AdminService's
 	// TakeOverStore RPC.
 	AdminServiceTakeOverStoreProcedure = "/chainlog.v1.AdminService/TakeOverStore"
@@ -89,6 +92,9 @@ type AdminServiceClient interface {
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
 	ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error)
+	// GetStoreSettings returns the URLs of this node's object stores. Call a replica of the registry.
+	// It needs `configure` in the registry.
+	GetStoreSettings(context.Context, *connect.Request[api.GetStoreSettingsRequest]) (*connect.Response[api.GetStoreSettingsResponse], error)
 	// TakeOverStore makes the running history of a shard the owner of its objects, and that of the
 	// registry the owner of the object store. Call any replica. It needs `configure` in the registry.
 	TakeOverStore(context.Context, *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error)
@@ -159,6 +165,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListLiveGrants")),
 			connect.WithClientOptions(opts...),
 		),
+		getStoreSettings: connect.NewClient[api.GetStoreSettingsRequest, api.GetStoreSettingsResponse](
+			httpClient,
+			baseURL+AdminServiceGetStoreSettingsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetStoreSettings")),
+			connect.WithClientOptions(opts...),
+		),
 		takeOverStore: connect.NewClient[api.TakeOverStoreRequest, api.TakeOverStoreResponse](
 			httpClient,
 			baseURL+AdminServiceTakeOverStoreProcedure,
@@ -184,6 +196,7 @@ type adminServiceClient struct {
 	recover            *connect.Client[api.RecoverRequest, api.RecoverResponse]
 	planRecovery       *connect.Client[api.PlanRecoveryRequest, api.PlanRecoveryResponse]
 	listLiveGrants     *connect.Client[api.ListLiveGrantsRequest, api.ListLiveGrantsResponse]
+	getStoreSettings   *connect.Client[api.GetStoreSettingsRequest, api.GetStoreSettingsResponse]
 	takeOverStore      *connect.Client[api.TakeOverStoreRequest, api.TakeOverStoreResponse]
 	transferLeadership *connect.Client[api.TransferLeadershipRequest, api.TransferLeadershipResponse]
 }
@@ -228,6 +241,11 @@ func (c *adminServiceClient) ListLiveGrants(ctx context.Context, req *connect.Re
 	return c.listLiveGrants.CallUnary(ctx, req)
 }
 
+// GetStoreSettings calls chainlog.v1.AdminService.GetStoreSettings.
+func (c *adminServiceClient) GetStoreSettings(ctx context.Context, req *connect.Request[api.GetStoreSettingsRequest]) (*connect.Response[api.GetStoreSettingsResponse], error) {
+	return c.getStoreSettings.CallUnary(ctx, req)
+}
+
 // TakeOverStore calls chainlog.v1.AdminService.TakeOverStore.
 func (c *adminServiceClient) TakeOverStore(ctx context.Context, req *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error) {
 	return c.takeOverStore.CallUnary(ctx, req)
@@ -265,6 +283,9 @@ type AdminServiceHandler interface {
 	// ListLiveGrants returns a page of the grants that this replica holds valid, even while it serves
 	// nothing else, for review before a recovery. It needs `configure` in the registry.
 	ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error)
+	// GetStoreSettings returns the URLs of this node's object stores. Call a replica of the registry.
+	// It needs `configure` in the registry.
+	GetStoreSettings(context.Context, *connect.Request[api.GetStoreSettingsRequest]) (*connect.Response[api.GetStoreSettingsResponse], error)
 	// TakeOverStore makes the running history of a shard the owner of its objects, and that of the
 	// registry the owner of the object store. Call any replica. It needs `configure` in the registry.
 	TakeOverStore(context.Context, *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error)
@@ -331,6 +352,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListLiveGrants")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetStoreSettingsHandler := connect.NewUnaryHandler(
+		AdminServiceGetStoreSettingsProcedure,
+		svc.GetStoreSettings,
+		connect.WithSchema(adminServiceMethods.ByName("GetStoreSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceTakeOverStoreHandler := connect.NewUnaryHandler(
 		AdminServiceTakeOverStoreProcedure,
 		svc.TakeOverStore,
@@ -361,6 +388,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePlanRecoveryHandler.ServeHTTP(w, r)
 		case AdminServiceListLiveGrantsProcedure:
 			adminServiceListLiveGrantsHandler.ServeHTTP(w, r)
+		case AdminServiceGetStoreSettingsProcedure:
+			adminServiceGetStoreSettingsHandler.ServeHTTP(w, r)
 		case AdminServiceTakeOverStoreProcedure:
 			adminServiceTakeOverStoreHandler.ServeHTTP(w, r)
 		case AdminServiceTransferLeadershipProcedure:
@@ -404,6 +433,10 @@ func (UnimplementedAdminServiceHandler) PlanRecovery(context.Context, *connect.R
 
 func (UnimplementedAdminServiceHandler) ListLiveGrants(context.Context, *connect.Request[api.ListLiveGrantsRequest]) (*connect.Response[api.ListLiveGrantsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.ListLiveGrants is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetStoreSettings(context.Context, *connect.Request[api.GetStoreSettingsRequest]) (*connect.Response[api.GetStoreSettingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.AdminService.GetStoreSettings is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) TakeOverStore(context.Context, *connect.Request[api.TakeOverStoreRequest]) (*connect.Response[api.TakeOverStoreResponse], error) {
