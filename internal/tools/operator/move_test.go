@@ -82,12 +82,11 @@ func TestRebalancePlansNoMoveToANodeWithoutTheObjectStore(t *testing.T) {
 			findShardReport(cluster.reports[number], shard.Name).HasObjects = true
 		}
 	}
-	var refusal error
-	for _, move := range planRebalance(cluster.registry, cluster.newPlacer()) {
-		shard, _ := cluster.registry.GetShard(move.Shard)
-		if _, _, refusal = cluster.planMembers(shard, move); refusal != nil {
-			break
-		}
+	if moves := cluster.planRebalance(); len(moves) > 0 {
+		t.Fatalf("the plan has the moves %v, expected none to n4", moves)
 	}
-	testutil.ExpectFailure(t, "has no object_store", refusal)
+	cluster.reports[4].LacksObjectStore = false
+	if len(cluster.planRebalance()) == 0 {
+		t.Fatal("the plan has no move, although n4 has the object store")
+	}
 }

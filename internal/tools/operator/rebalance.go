@@ -6,12 +6,11 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
 
 // PlanRebalance returns the open moves, followed by moves that even out the replica counts of the
-// nodes that answer, as far as their failure domains allow.
+// nodes that answer, as far as their failure domains, releases and object stores allow.
 func (o *Operator) PlanRebalance(ctx context.Context) ([]Move, error) {
 	cluster, err := fetchCountryState(ctx, o.Client, o.Country)
 	if err != nil {
@@ -23,11 +22,12 @@ func (o *Operator) PlanRebalance(ctx context.Context) ([]Move, error) {
 			moves = append(moves, move)
 		}
 	}
-	return append(moves, planRebalance(cluster.registry, cluster.newPlacer())...), nil
+	return append(moves, cluster.planRebalance()...), nil
 }
 
 // planRebalance terminates because each move lowers the sum of the squared replica counts.
-func planRebalance(state *registry.State, placer *provision.Placer) []Move {
+func (s *clusterState) planRebalance() []Move {
+	state, placer := s.registry, s.newPlacer()
 	shards := state.ListShards()
 	members := make([][]entry.Node, len(shards))
 	for index, shard := range shards {
@@ -38,7 +38,7 @@ func planRebalance(state *registry.State, placer *provision.Placer) []Move {
 	moveOneReplica := func(from, to entry.Node) (Move, bool) {
 		for index, current := range members {
 			moved := append(removeNode(current, from), to)
-			if containsNode(current, from) && !containsNode(current, to) && provision.CheckPlacement(moved) == nil {
+			if containsNode(current, from) && !containsNode(current, to) && provision.CheckPlacement(moved) == nil && s.checkNodeSupport(shards[index], to) == nil {
 				members[index] = moved
 				counts[from.Number]--
 				counts[to.Number]++

@@ -117,7 +117,7 @@ func TestRebalanceEvensOutEachFailureDomain(t *testing.T) {
 	for _, shard := range cluster.registry.ListShards() {
 		members[shard.Name] = listMembers(cluster.registry, shard)
 	}
-	for _, move := range planRebalance(cluster.registry, cluster.newPlacer()) {
+	for _, move := range cluster.planRebalance() {
 		from, _ := FindNode(cluster.registry, move.From)
 		to, _ := FindNode(cluster.registry, move.To)
 		members[move.Shard] = append(removeNode(members[move.Shard], from), to)
