@@ -19,7 +19,7 @@ import (
 // storeRestoreFlags are those of restore --from-store.
 type storeRestoreFlags struct {
 	storeURL, secondStoreURL, topologyPath, directory, trustPath string
-	rootKeyPaths                                                 []string
+	rootKeyPaths, lostNodes                                      []string
 	acceptedPositions                                            map[string]int64
 }
 
@@ -31,6 +31,7 @@ func (f *storeRestoreFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.directory, "directory", "", "output `DIRECTORY` for the nodes of --topology")
 	flags.StringVar(&f.trustPath, "trust", "", "trust `FILE` for --topology")
 	flags.StringArrayVar(&f.rootKeyPaths, "root-key-file", nil, "`FILE` with a root key for --topology; repeat it up to the threshold")
+	flags.StringSliceVar(&f.lostNodes, "lost-node", nil, "with --topology, state that the unreachable former `NODE` is stopped for good, and accept the loss of its later receipts; may be repeated")
 	flags.StringToInt64Var(&f.acceptedPositions, "accept-loss-after", nil, "with --from-store, accept the loss of unusable objects after `SHARD=POSITION`; may be repeated")
 	command.MarkFlagsRequiredTogether("topology", "directory", "trust", "root-key-file")
 	command.MarkFlagsMutuallyExclusive("from-store", "upload-missing")
@@ -42,6 +43,8 @@ func (f *storeRestoreFlags) checkArguments(command *cobra.Command, arguments []s
 		return newUsageError("--topology and --accept-loss-after need --from-store")
 	case f.secondStoreURL != "" && f.topologyPath == "":
 		return newUsageError("--second-store needs --topology; any other restore uses second_object_store of node.json")
+	case len(f.lostNodes) > 0 && f.topologyPath == "":
+		return newUsageError("--lost-node needs --topology; after any other restore, give it to recover")
 	case f.storeURL == "":
 		return cobra.ExactArgs(2)(command, arguments)
 	case len(arguments) > 0:
@@ -51,7 +54,7 @@ func (f *storeRestoreFlags) checkArguments(command *cobra.Command, arguments []s
 }
 
 func (f *storeRestoreFlags) loadNewNodes() (nodes restore.NewNodes, err error) {
-	nodes.Directory, nodes.RootSigners = f.directory, make([]*entry.Signer, len(f.rootKeyPaths))
+	nodes.Directory, nodes.LostNames, nodes.RootSigners = f.directory, f.lostNodes, make([]*entry.Signer, len(f.rootKeyPaths))
 	if nodes.Topology, err = provision.LoadTopology(f.topologyPath); err == nil {
 		nodes.Trust, err = client.LoadTrust(f.trustPath)
 	}

@@ -110,9 +110,10 @@ func prepareNewNodes(t *testing.T, former *harness.Cluster, storeURL, namePrefix
 }
 
 // restoreOntoNewNodes returns a running and recovered country with new node keys.
-func restoreOntoNewNodes(t *testing.T, former *harness.Cluster, storeURL, namePrefix string) *harness.Cluster {
+func restoreOntoNewNodes(t *testing.T, former *harness.Cluster, storeURL, namePrefix string, flags ...string) *harness.Cluster {
 	t.Helper()
 	directory, topology, arguments := prepareNewNodes(t, former, storeURL, namePrefix, "a", "b", "c")
+	arguments = append(arguments, flags...)
 	configPath := filepath.Join(directory, "config.json")
 	var seeds []string
 	if result := harness.Run(t, "", arguments...); !strings.Contains(result.Stderr, "the registry refuses the new nodes") {

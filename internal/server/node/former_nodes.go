@@ -2,11 +2,17 @@ package node
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
+	"strings"
+	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
@@ -34,4 +40,43 @@ func CheckFormerNodes(ctx context.Context, formerNodes []entry.Node) error {
 		})
 	}
 	return probes.Wait()
+}
+
+// CheckFormerMajorities fails if the nodes of state that may be running, other than lostNames, are a majority of a
+// replica set. Only a refused connection shows that a node is stopped: a paused or partitioned one is silent too.
+func CheckFormerMajorities(ctx context.Context, state *registry.State, lostNames []string) error {
+	for _, name := range lostNames {
+		if _, isListed := state.FindNodeByName(name); !isListed {
+			return entry.Errorf(entry.CodeInvalidArgument, "--lost-node names %.80q, which the registry in the object store does not list", name)
+		}
+	}
+	nodes := slices.DeleteFunc(state.ListNodes(), func(node entry.Node) bool { return slices.Contains(lostNames, node.Name) })
+	dialErrors := make([]error, len(nodes))
+	var dials sync.WaitGroup
+	for i, node := range nodes {
+		dials.Go(func() {
+			var connection net.Conn
+			if connection, dialErrors[i] = (&net.Dialer{Timeout: registryCopyTimeout}).DialContext(ctx, "tcp", node.Address); connection != nil {
+				_ = connection.Close() // It has carried no data.
+			}
+		})
+	}
+	dials.Wait()
+	var names []string
+	var numbers []uint16
+	for i, node := range nodes {
+		if !errors.Is(dialErrors[i], syscall.ECONNREFUSED) {
+			names, numbers = append(names, node.Name), append(numbers, node.Number)
+		}
+	}
+	for _, shard := range state.ListShards() {
+		for _, set := range shard.ListOpenSets() {
+			running := slices.DeleteFunc(slices.Clone(set.Nodes), func(number uint16) bool { return !slices.Contains(numbers, number) })
+			if len(running) > len(set.Nodes)/2 {
+				return entry.Errorf(entry.CodeUnsafeChange, "former nodes %[1]s may still run, and issue receipts of %[2]s that this history would lack; "+
+					"stop them first, or if they are stopped for good add --lost-node %[1]s", strings.Join(names, ","), shard.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -25,6 +25,8 @@ type NewNodes struct {
 	RootSigners []*entry.Signer
 	// Directory receives a new CA and the nodes' directories, as from provision.InitCountry.
 	Directory string
+	// LostNames are former nodes that the operator knows to be stopped for good.
+	LostNames []string
 }
 
 // CreateNodes restores a country onto nodes with new keys, and removes the former ones from its registry.
@@ -47,6 +49,9 @@ func CreateNodes(ctx context.Context, options Options, nodes NewNodes) (_ []Resu
 	}
 	if !objectstore.IsReadOnly(options.StoreURL) {
 		if err := node.CheckFormerNodes(ctx, s.getState().ListNodes()); err != nil {
+			return nil, err
+		}
+		if err := node.CheckFormerMajorities(ctx, s.getState(), nodes.LostNames); err != nil {
 			return nil, err
 		}
 	}
