@@ -22,9 +22,11 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	}
 	extensionErr := d.selectExtension(plan)
 	plan.DiscardedPosition = d.findDiscardedPosition(plan)
-	// Every source but the Raft log has only committed records.
+	// Every source but the Raft log and unsigned objects has only committed records.
 	if plan.CommittedPosition = plan.Position; plan.KeepsLog() {
 		plan.CommittedPosition = d.CommittedPosition
+	} else if plan.Extension != nil {
+		plan.CommittedPosition -= plan.Extension.UnsignedCount
 	}
 	recencyErr := d.checkRecency(plan)
 	salvageErr := d.checkSalvagedLoss(plan)

@@ -152,6 +152,8 @@ type Extension struct {
 	Source string
 	// IsRegistryCopy means that the node follows this history, so that it replaces a contradicting Raft log.
 	IsRegistryCopy bool
+	// UnsignedCount counts the last records, which no signed head covers.
+	UnsignedCount uint64
 
 	objects []storage.Object
 	// citedPositions has, for each of objects, the last tombstone that a stub among its added records cites.

@@ -42,7 +42,8 @@ func listObjects(ctx context.Context, log *storage.StoredLog) (objectListing, er
 	return listing, err
 }
 
-// findStoreExtensions follows every sequence of objects and chunks that continues prefix by its hashes, as far as a signed head covers it.
+// findStoreExtensions follows every sequence of objects and chunks that continues prefix by its hashes, as far as a signed head covers it,
+// or to the end of its objects if the request names that.
 // unusable describes the objects that may continue one further. It sets prefix.excludedObjects.
 func (c *collector) findStoreExtensions(ctx context.Context, prefix *Prefix) (extensions []Extension, unusable []archive.UnusableObject) {
 	if !c.Store.HasObjectStore() {
@@ -68,6 +69,15 @@ func (c *collector) findStoreExtensions(ctx context.Context, prefix *Prefix) (ex
 		}
 		signed, uncoveredErr := c.cutToSignedHead(ctx, prefix.chain, end)
 		signed, partErr := c.extendToGivenHead(ctx, prefix.chain, signed, end)
+		// Without local records, only a head authenticates the state from which the objects are verified.
+		if uncoveredErr != nil && !c.ignoresLocalRecords && end.reachesHeads(c.Request.Heads) {
+			if c.Request.AcceptsLossAfter(end.Position) {
+				end.UnsignedCount = end.Position - signed.Position
+				signed, uncoveredErr, partErr = end, nil, nil
+			} else {
+				uncoveredErr = fmt.Errorf("%w; their entries are valid, so if the store has not reordered, retimed or omitted any, keep them by giving position %d", uncoveredErr, end.Position)
+			}
+		}
 		isKnown := slices.ContainsFunc(extensions, func(other Extension) bool { return other.ChainHash == signed.ChainHash })
 		if err = errors.Join(err, uncoveredErr, partErr); signed.previous != nil && !isKnown {
 			extensions = append(extensions, signed)

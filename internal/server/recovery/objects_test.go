@@ -278,14 +278,34 @@ func TestGivenHeadCoversTheObjectsOfAnEarlierRelease(t *testing.T) {
 	n.requireRecords(2 * segmentLength)
 }
 
-// Nothing authenticates the order and timestamps of such objects.
+// Nothing authenticates the order and timestamps of such objects, so the request must name their end.
 func TestRecoveryTakesObjectsThatNoHeadCovers(t *testing.T) {
 	t.Parallel()
 	history := newArchivedHistory(t)
 	bucket := uploadHistories(t, history)
 	changeObjects(t, bucket, "heads/", deleteFile)
-	_, err := startRestoredNode(t, history, 5, bucket).planRecovery(giveHead(history, 2*segmentLength))
-	testutil.ExpectFailure(t, fmt.Sprintf("covers its objects of positions %d to %d", 2*segmentLength+1, archivedPosition), err)
+	for _, signedPosition := range []uint64{5, 2 * segmentLength, 2*segmentLength + 9} {
+		n, request := startRestoredNode(t, history, 5, bucket), giveHead(history, signedPosition)
+		n.requireRefusal(request, fmt.Sprint("keep them by giving position ", archivedPosition))
+		request.AcceptLossAfter = new(uint64(archivedPosition))
+		if plan := testutil.Must(n.planRecovery(request)); plan.CommittedPosition != signedPosition {
+			t.Fatalf("the plan has the committed position %d, expected %d", plan.CommittedPosition, signedPosition)
+		}
+		n.requireRecovery(request, history, archivedPosition)
+		n.requireRecords(archivedPosition)
+	}
+}
+
+func TestRecoveryTakesNoUnsignedObjectThatAHeadContradicts(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	bucket := uploadHistories(t, history)
+	changeObjects(t, bucket, "heads/", deleteFile)
+	request := giveHead(forkAfter(history, 10, 20), 20)
+	request.AcceptLossAfter = new(uint64(archivedPosition))
+	if plan, _ := startRestoredNode(t, history, 5, bucket).planRecovery(request); plan.Position != 5 {
+		t.Fatalf("the plan ends at position %d, expected 5", plan.Position)
+	}
 }
 
 func TestGivenHeadCoversAPartOfAnObjectButNoneThatItCannotBeLinkedTo(t *testing.T) {
