@@ -115,7 +115,6 @@ whose last entries are not applied yet, so damage to one node could lose a recei
 
 ## Still open
 
-- A log that ends in an uncommitted entry of an old term is not extended by the fragment that replaced that entry.
 - Entries after a gap that no answering node fills go once the operator has run `recover`.
 - Set-aside records are replaced if a shard that was recovered without them grows past them. During a backfill, a salvage keeps only the part from the genesis on.
 - A clone of a machine's memory has the same incarnation and process ID.

@@ -139,7 +139,9 @@ func (r *Replica) sendAnswer(query *report) {
 		if query.hasLostWrites {
 			sources = append(slices.Clip(sources), logFragment{r.state.generation, r.log})
 		}
-		continuation = sources.findContinuation(query.generation, query.last)
+		if continuation = sources.findContinuation(query.generation, query.last); len(continuation.log.entries) == 0 {
+			continuation = r.disk.fragments.findReplacement(query)
+		}
 	} else if request := query.continuation; r.isLeader() {
 		continuation = fragmentSet{{r.state.generation, r.log}}.findContinuation(request.generation, request.log.base)
 	}
@@ -173,12 +175,9 @@ func (r *Replica) receiveReport(received *report) {
 	case purposeAnswer:
 		continuation := received.continuation
 		received.continuation = logFragment{}
-		if len(continuation.log.entries) > 0 && r.snapshot == nil && r.buildReport().acceptsFragments() {
-			if lastIndex := r.log.getLastIndex(); r.disk.fragments.extendLog(&r.state, &r.log, continuation) {
-				r.disk.writeEntries(lastIndex, false)
-				r.reports.discardReports() // any peer may hold further entries
-				return
-			}
+		if len(continuation.log.entries) > 0 && r.snapshot == nil && r.buildReport().acceptsFragments() && r.mergeFragment(continuation) {
+			r.reports.discardReports() // any peer may hold further entries
+			return
 		}
 		r.storeInheritedEntries(continuation)
 		r.reports.answers[node] = received

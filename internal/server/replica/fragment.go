@@ -52,6 +52,47 @@ func (s fragmentSet) findContinuation(generation uint64, last entryID) logFragme
 	return logFragment{}
 }
 
+// findReplacement returns up to maxRecordBytes of the entries with which a leader of a later term has replaced
+// the end of the log of query, or would have.
+func (s fragmentSet) findReplacement(query *report) logFragment {
+	for i, fragment := range slices.Backward(s) {
+		source := &fragment.log
+		if fragment.generation != query.generation || source.getLastID().term <= query.last.term {
+			continue
+		}
+		index := source.base.index + uint64(slices.IndexFunc(source.entries, func(e *raftpb.Entry) bool { return e.GetTerm() > query.last.term }))
+		if source.getTerm(index) != query.last.term {
+			// Only the committed entries are known to be common.
+			index = max(query.committed.index, source.base.index)
+		}
+		if index < query.last.index {
+			return s[i:i+1].findContinuation(query.generation, entryID{source.getTerm(index), index})
+		}
+	}
+	return logFragment{}
+}
+
+// canReplaceSuffix reports whether Raft would overwrite the uncommitted end of the log with received.
+func (s *localState) canReplaceSuffix(received logFragment) bool {
+	base, lastTerm := received.log.base, received.log.getLastID().term
+	return received.generation == s.state.generation && base.index >= s.state.commit && base.term != 0 && s.log.getTerm(base.index) == base.term &&
+		lastTerm > s.log.getLastID().term && lastTerm >= s.state.term
+}
+
+// mergeFragment continues the log with received and the replica's own fragments, and reports whether it has changed.
+func (r *Replica) mergeFragment(received logFragment) (hasChanged bool) {
+	commonIndex := r.log.getLastIndex()
+	if r.canReplaceSuffix(received) {
+		commonIndex, hasChanged = received.log.base.index, true
+		r.registerProposals(received.log.entries)
+		received.appendTo(&r.state, &r.log)
+	}
+	if hasChanged = r.disk.fragments.extendLog(&r.state, &r.log, received) || hasChanged; hasChanged {
+		r.disk.writeEntries(commonIndex, false)
+	}
+	return hasChanged
+}
+
 // findLastProposal returns the most recent proposal in the set, or zero.
 func (s fragmentSet) findLastProposal() logVersion {
 	var last dataVersion
@@ -80,11 +121,16 @@ func (s fragmentSet) extendLog(state *durableState, log *memoryLog, received log
 		if len(next.log.entries) == 0 {
 			return hasGrown
 		}
-		log.appendEntries(next.log.entries)
-		if term := log.getLastID().term; term > state.term {
-			state.term, state.vote = term, state.id
-		}
+		next.appendTo(state, log)
 		hasGrown = true
+	}
+}
+
+// appendTo replaces log after the fragment's base. The replica may have forgotten a vote in a later term.
+func (f logFragment) appendTo(state *durableState, log *memoryLog) {
+	log.appendEntries(f.log.entries)
+	if term := log.getLastID().term; term > state.term {
+		state.term, state.vote = term, state.id
 	}
 }
 
