@@ -51,5 +51,5 @@ asked for `--lost-node` for a node with unapplied entries of another generation.
 - A joiner's records may be ones whose loss the operator accepted. The leader ignores those of a generation before that of `originCommit`. A restored backup has no generation, so for one
   the leader replays the deferred entries on a copy of its state, and applies them only if they yield the joiner's root.
 - At feature level 1 a peer may be a released node, which joins only through a snapshot after the inherited entries. The founder must then apply them alone, or drop them and risk a receipt.
-  That remains a known issue, with an expected failure in `inherited_limit_test.go`.
+  So `recover` [now refuses in that case](../bugs/founder-applied-entries-alone-at-level-1.md), and defers in every other.
 - A founder's records from a backup, or from a majority whose other disks are lost, are already applied. If a later recovery accepts their loss, the node quarantines them.

@@ -37,7 +37,13 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 	if err := n.checkStoreAccess(statuses, request); err != nil {
 		return nil, nil, err
 	}
-	request.DefersInheritedEntries = request.Epoch != nil || version.GetFeatureLevel() >= entry.KindEpoch.GetFeatureLevel()
+	if request.Epoch == nil && version.GetFeatureLevel() == entry.FeatureLevelInitial {
+		for _, node := range version.ListReplicaNodes(hosted.GetName()) {
+			if status := statuses[node.Number]; status != nil && status.MaxFeatureLevel <= uint32(entry.FeatureLevelInitial) {
+				request.InitialLevelNodes = append(request.InitialLevelNodes, node.Number)
+			}
+		}
+	}
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return nil, nil, err
 	}

@@ -164,7 +164,6 @@ func (n *node) recoverHere(options *replica.RecoveryRequest, onFinish func(respo
 	c, outcome, arguments := n.cluster, &request{onFinish: onFinish}, *cmp.Or(options, &replica.RecoveryRequest{})
 	c.tracef("the operator runs recover on node %d", n.id)
 	arguments.Shard, arguments.GetNodeName = "nl", func(id replica.NodeID) string { return fmt.Sprint("nl-", id) }
-	arguments.DefersInheritedEntries = !c.options.hasFeatureLevel1
 	var send func()
 	send = func() {
 		n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, arguments) }, func(result response) {

@@ -34,7 +34,7 @@ type options struct {
 	cancelsMoves bool
 	// usesConditions makes the writers compete for a few keys with conditional entries.
 	usesConditions bool
-	// hasFeatureLevel1 makes each recovery record no epoch and defer no inherited entry.
+	// hasFeatureLevel1 makes each recovery record no epoch.
 	hasFeatureLevel1 bool
 	// trace receives the replicas' logs and the faults.
 	trace io.Writer

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -17,7 +17,24 @@ func TestFounderAtFeatureLevel1KeepsNoRecordWithoutAReceipt(t *testing.T) {
 		s.submitWhileIsolated(s.b)
 		s.recoverAndIsolateB(0)
 		s.runFor(time.Second)
-		testutil.ExpectFailure(t, "fork: node", catchViolation(s.recoverWithoutB))
+		s.recoverWithoutB()
+		s.requireRecovery()
+	})
+}
+
+func TestFounderAppliesNoEntryAloneForANodeThatCannotDeferIt(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.submitWhileIsolated(s.b)
+		s.a.cutPower()
+		s.b.cutPower()
+		s.network.restoreAllLinks()
+		s.b.start()
+		s.requireNoElection(s.b, s.c)
+		request := acceptLossOfNodes(s.a)
+		request.InitialLevelNodes = []replica.NodeID{s.c.id}
+		s.requireRecoverRefusal(s.b, request, entry.CodeUnsupportedVersion, "upgrade those nodes")
+		s.requireRecoverSuccess(s.b, acceptLossOfNodes(s.a))
+		s.appendEntry()
 	})
 }
 
