@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -212,7 +213,19 @@ func recoverFromBackup(t *testing.T, cluster *harness.Cluster, backup string) {
 	}
 	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0])).RequireExitCode(t, 0)
 	cluster.MustStart(cluster.Nodes...)
-	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
+	// The registry may lose what follows the backup. The shard must keep all that the store has.
+	arguments := []string{"recover", "nl/*", "--head", filepath.Join(backup, "heads")}
+	registryHead := testutil.Must(proof.ParseHead(testutil.Must(os.ReadFile(filepath.Join(backup, "heads", "nl._registry.head")))))
+	shardPosition := testutil.Must(proof.ParseHead(testutil.Must(os.ReadFile(filepath.Join(backup, "heads", "nl.rtm.head"))))).Size
+	storePath, _, _ := strings.Cut(strings.TrimPrefix(getStoreURL(cluster), "file://"), "?")
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(storePath, "tails", "nl.rtm-*", "*"))) {
+		var first, last uint64
+		if _, err := fmt.Sscanf(filepath.Base(path), "%d-%d-", &first, &last); err == nil && !strings.HasSuffix(path, ".partial") {
+			shardPosition = max(shardPosition, last)
+		}
+	}
+	arguments = append(arguments, "--accept-loss-after", fmt.Sprintf("nl/_registry=%d,%s=%d", registryHead.Size, shard, shardPosition))
+	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", arguments...).ExitCode == 0 })
 }
 
 func TestRecoveryFollowsTheEpochThatOnlyTheStoreRecords(t *testing.T) {
