@@ -67,14 +67,7 @@ func TestClientThatOnlyAppendsUpdatesALongRegistryOverASlowLink(t *testing.T) {
 				laterWriter := f.client.NewWriter(shard, client.WriterOptions{})
 				defer laterWriter.Close()
 				_, err := laterWriter.Append(t.Context(), newEvent("second"))
-				if addedCount == 0 {
-					testutil.RequireNoError(t, err)
-					return
-				}
-				if code := entry.GetCode(err); code == entry.CodeUnavailable || code == entry.CodeTimeout {
-					err = fmt.Errorf("the Client has not learned the new address: %w", err)
-				}
-				testutil.ExpectFailure(t, "has not learned the new address", err)
+				testutil.RequireNoError(t, err)
 			})
 		})
 	}

@@ -228,8 +228,19 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 	if err != nil {
 		return err
 	}
+	readPage := func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
+		if from == firstPage.FirstPosition {
+			return accept(firstPage)
+		}
+		return transport.NewPageSource(service, c.name)(ctx, from, to, accept)
+	}
+	return c.extendToHead(ctx, endpoint, base, firstPage.Head, readPage)
+}
+
+// extendToHead applies the entries of readPage after base, which may be nil, up to head.
+func (c *country) extendToHead(ctx context.Context, endpoint Endpoint, base *registrySnapshot, head proof.Head, readPage batch.PageSource) (err error) {
 	// Restoring verifies every shard's genesis, so a poll without new entries must end before it.
-	replay, head := verifier.New(c.registryID), firstPage.Head
+	replay := verifier.New(c.registryID)
 	if base != nil {
 		if replay, err = verifier.Restore(base.verifierState); err != nil {
 			return err
@@ -238,12 +249,6 @@ func (c *country) updateFrom(ctx context.Context, endpoint Endpoint, minPosition
 	if expected := proof.FormatOrigin(c.name, c.registryID); head.Origin != expected {
 		return entry.Errorf(entry.CodeInvalidHead, "%s serves registry %.200q, but the trust file pins %q; it belongs to another or a recreated cluster",
 			endpoint.Node.Address, head.Origin, expected)
-	}
-	readPage := func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
-		if from == firstPage.FirstPosition {
-			return accept(firstPage)
-		}
-		return transport.NewPageSource(service, c.name)(ctx, from, to, accept)
 	}
 	batches, err := batch.Reader{ShardID: c.registryID, Source: readPage}.ReadRegistry(ctx, replay, head, c.cluster.trustedSets)
 	if base != nil && entry.GetCode(err).IsIntegrityFailure() {

@@ -103,11 +103,10 @@ func (r *headRequest) waitForSuccess() bool {
 	return r != nil && r.err == nil
 }
 
-// checkAllSources applies the entries that any of sources has. If ctx ends first, it continues in the
-// background for up to registryCatchUpTimeout.
+// checkAllSources applies the entries that any of sources has. If ctx ends first, it continues in the background.
 func (c *country) checkAllSources(ctx context.Context, sources []node, requests map[string]*headRequest) {
 	root := c.cluster.root
-	checkCtx, cancel := context.WithTimeout(root.ctx, registryCatchUpTimeout)
+	checkCtx, cancel := context.WithCancel(root.ctx)
 	go func() {
 		defer cancel()
 		var group sync.WaitGroup

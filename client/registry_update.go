@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -70,9 +69,7 @@ func (c *country) keepCurrent(source Endpoint) {
 	period := rand.N(registrySourcePeriod)
 	for ; c.waitForCheck(period); period = registrySourcePeriod {
 		source = c.selectOtherSource(source)
-		ctx, cancel := context.WithTimeout(c.cluster.root.ctx, registryCatchUpTimeout)
-		err := c.checkSource(ctx, source)
-		if cancel(); err != nil {
+		if err := c.checkSource(c.cluster.root.ctx, source); err != nil {
 			c.checkRequested.Notify()
 			c.pauseAfter(source, err)
 			c.checkUnlistedSeeds()
@@ -151,7 +148,7 @@ func (c *country) checkAnySource(ctx context.Context) {
 	})
 }
 
-// checkSource applies the entries that source has now.
+// checkSource applies the entries that source has now. Each request times out only if it makes no progress.
 func (c *country) checkSource(ctx context.Context, source Endpoint) error {
 	head, err := c.fetchHead(ctx, source)
 	if err != nil {
@@ -162,19 +159,22 @@ func (c *country) checkSource(ctx context.Context, source Endpoint) error {
 
 // fetchHead returns the unverified head of source's registry.
 func (c *country) fetchHead(ctx context.Context, source Endpoint) (proof.Head, error) {
-	response, err := source.newReadService().GetHead(ctx, connect.NewRequest(&api.GetHeadRequest{Shard: string(c.name)}))
+	response, err := transport.CallWithTimeout(ctx, registryCatchUpTimeout, source.newReadService().GetHead, &api.GetHeadRequest{Shard: string(c.name)})
 	if err != nil {
 		return proof.Head{}, err
 	}
-	return proof.ParseHead(response.Msg.GetHead())
+	return proof.ParseHead(response.GetHead())
 }
 
 // advanceToHead applies the entries of source up to its head.
 func (c *country) advanceToHead(ctx context.Context, source Endpoint, head proof.Head) error {
-	if base := c.current.Load(); base.contradictsHead(head) {
+	base := c.current.Load()
+	if base.contradictsHead(head) {
 		return c.replaceFrom(ctx, source, base, head)
+	} else if base.reaches(head.Size) {
+		return nil
 	}
-	return c.updateFrom(ctx, source, head.Size)
+	return c.extendToHead(ctx, source, base, head, transport.NewPageSource(source.newReadService(), c.name))
 }
 
 // pollSource applies the entries that source supplies within period. It returns an earlier failure.
@@ -184,7 +184,7 @@ func (c *country) pollSource(source Endpoint, period time.Duration) error {
 	// The node would answer a deadline with an error, which could arrive before ctx ends.
 	defer time.AfterFunc(period, cancel).Stop()
 	// A long poll misses a recovered history that is no longer than the copy.
-	if err := c.checkSource(ctx, source); err != nil && ctx.Err() == nil {
+	if err := c.checkSource(c.cluster.root.ctx, source); err != nil && ctx.Err() == nil {
 		return err
 	}
 	for wait.Sleep(ctx, registryPollInterval) {

@@ -133,7 +133,7 @@ func (c *Cluster) PublishSnapshot(ctx context.Context, grant uint64, manifest *s
 		return err
 	}
 	waitForAll, err := uploadToMajority(endpoints, func(index int) error {
-		return c.uploadSnapshot(ctx, newSnapshotService(endpoints[index]), encoded, encodeChunks)
+		return c.uploadSnapshot(ctx, endpoints[index], encoded, encodeChunks)
 	})
 	defer waitForAll()
 	if err != nil {
@@ -142,10 +142,10 @@ func (c *Cluster) PublishSnapshot(ctx context.Context, grant uint64, manifest *s
 	return c.appendAttestation(ctx, grant, manifest)
 }
 
-func (c *Cluster) uploadSnapshot(ctx context.Context, service apiconnect.SnapshotServiceClient, manifest []byte, encodeChunks ChunkEncoder) error {
+func (c *Cluster) uploadSnapshot(ctx context.Context, endpoint client.Endpoint, manifest []byte, encodeChunks ChunkEncoder) error {
 	manifestHash := snapshot.HashManifest(manifest)
 	for range maxUploadRounds {
-		missing, err := c.putManifest(ctx, service, manifest)
+		missing, err := c.putManifest(ctx, endpoint, manifest)
 		if err != nil || len(missing) == 0 {
 			return err
 		}
@@ -159,9 +159,9 @@ func (c *Cluster) uploadSnapshot(ctx context.Context, service apiconnect.Snapsho
 				return errors.Join(group.Wait(), err)
 			}
 			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+				ctx, httpClient, cancel := withUploadTimeout(ctx, endpoint.HTTPClient)
 				defer cancel()
-				_, err := service.PutChunk(ctx, connect.NewRequest(&api.PutChunkRequest{Shard: string(c.Shard), ManifestHash: manifestHash[:], Chunk: chunk}))
+				_, err := transport.NewSnapshotClient(httpClient, endpoint.URL).PutChunk(ctx, connect.NewRequest(&api.PutChunkRequest{Shard: string(c.Shard), ManifestHash: manifestHash[:], Chunk: chunk}))
 				return err
 			})
 		}
@@ -173,10 +173,10 @@ func (c *Cluster) uploadSnapshot(ctx context.Context, service apiconnect.Snapsho
 }
 
 // putManifest returns the chunks that the replica lacks.
-func (c *Cluster) putManifest(ctx context.Context, service apiconnect.SnapshotServiceClient, manifest []byte) (map[entry.Hash]bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+func (c *Cluster) putManifest(ctx context.Context, endpoint client.Endpoint, manifest []byte) (map[entry.Hash]bool, error) {
+	ctx, httpClient, cancel := withUploadTimeout(ctx, endpoint.HTTPClient)
 	defer cancel()
-	response, err := service.PutManifest(ctx, connect.NewRequest(&api.PutManifestRequest{Shard: string(c.Shard), Manifest: manifest}))
+	response, err := transport.NewSnapshotClient(httpClient, endpoint.URL).PutManifest(ctx, connect.NewRequest(&api.PutManifestRequest{Shard: string(c.Shard), Manifest: manifest}))
 	if err != nil {
 		return nil, err
 	}

@@ -101,9 +101,9 @@ func (u *clusterUpload) StageChunk(ctx context.Context, reference snapshot.Chunk
 
 // stageOnReplica sends only the rows that have changed since the replica's previous snapshot, if it has the others.
 func (u *clusterUpload) stageOnReplica(ctx context.Context, index int, reference snapshot.ChunkReference, deltas *deltaCache, bytesPerSecond int64) (sentBytes int, _ error) {
-	service := transport.NewSnapshotClient(paceClient(u.endpoints[index].HTTPClient, bytesPerSecond), u.endpoints[index].URL)
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, httpClient, cancel := withUploadTimeout(ctx, paceClient(u.endpoints[index].HTTPClient, bytesPerSecond))
 	defer cancel()
+	service := transport.NewSnapshotClient(httpClient, u.endpoints[index].URL)
 	response, err := service.StageChunk(ctx, connect.NewRequest(&api.StageChunkRequest{
 		Shard: string(u.shard), Header: u.header, ChunkHash: reference.Hash[:], Page: reference.Page,
 	}))

@@ -63,6 +63,11 @@ func TestChunkUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 			return err
 		}
 		testutil.RequireNoError(t, uploadChunk(requestTimeout/2))
-		testutil.ExpectFailure(t, "deadline exceeded", uploadChunk(2*requestTimeout))
+		testutil.RequireNoError(t, uploadChunk(2*requestTimeout))
+		// At this transferTime the replica receives 0 bytes in a second.
+		startTime := time.Now()
+		if err := uploadChunk(2 << 20 * time.Second); err == nil || time.Since(startTime) != requestTimeout {
+			t.Errorf("a stalled upload returned %v after %s, expected an error after %s", err, time.Since(startTime), requestTimeout)
+		}
 	})
 }
