@@ -49,16 +49,16 @@ each problem with what to do about it. The figures are the nodes' own, and are n
 		},
 	}
 	command.Flags().BoolVar(&isCheck, "check", false, "exit with 1 if there is a problem")
-	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem but no_usable_snapshot, log_time_ahead, store_not_owned and store_omitted, for at most --timeout (default 24h)")
+	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem but no_usable_snapshot, log_time_ahead, store_not_owned, store_omitted and store_replaced, for at most --timeout (default 24h)")
 	return command
 }
 
 // findAwaitedProblem describes the first problem that --wait waits for, or returns "". A missing
-// snapshot, a log time that can be months ahead, or a store that a rehearsal only reads or that is being added, is no reason to delay the restart of the next node.
+// snapshot, a log time that can be months ahead, or a store that a rehearsal only reads or that is being added or replaced, is no reason to delay the restart of the next node.
 func findAwaitedProblem(statuses []operator.ShardStatus) string {
 	for _, status := range statuses {
 		for _, problem := range status.Problems {
-			if !slices.Contains([]string{"no_usable_snapshot", "log_time_ahead", "store_not_owned", "store_omitted"}, problem.Code) {
+			if !slices.Contains([]string{"no_usable_snapshot", "log_time_ahead", "store_not_owned", "store_omitted", "store_replaced"}, problem.Code) {
 				return fmt.Sprintf("%s (%s)", status.Shard, problem.Code)
 			}
 		}

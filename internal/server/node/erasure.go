@@ -140,6 +140,9 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 	if err == nil {
 		err = (*Node)(s).checkUnlistedShards()
 	}
+	if err == nil {
+		err = (*Node)(s).checkErasureInFormerStores(ctx, hosted.GetStore())
+	}
 	return position, err
 }
 

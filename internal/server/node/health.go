@@ -48,6 +48,7 @@ const (
 	problemRegistryWithheld    = "registry_withheld"
 	problemReplicaNotOpen      = "replica_not_open"
 	problemStoreOmitted        = "store_omitted"
+	problemStoreReplaced       = "store_replaced"
 	problemWitnessConflict     = "witness_conflict"
 	problemWitnessRejected     = "witness_rejected"
 )
@@ -70,6 +71,7 @@ var remedies = map[string]string{
 	problemRegistryWithheld:    "a recovery gave up those records; endorse it if the message asks for that, or else save this disk and replace it once the other replicas of its shards are current",
 	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",
 	problemStoreOmitted:        "add the store to this node, or retire it; see docs/object-store.md",
+	problemStoreReplaced:       "retire that store; see docs/object-store.md",
 	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
 	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",
 }

@@ -17,7 +17,9 @@ func (n *Node) runStoreWatch(ctx context.Context) {
 	}
 	_ = objectstore.RunOnEachStore(n.objects, func(storeIndex int, store objectstore.Bucket) error {
 		var previous *objectstore.Ownership
+		var isRecorded bool
 		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, ownerPollInterval) {
+			isRecorded = isRecorded || n.recordUsedStore(ctx, storeIndex, store) == nil
 			ownership, err := storage.ReadStoreOwnership(ctx, store)
 			if err != nil {
 				continue // The replicas report a store that does not answer.

@@ -43,6 +43,7 @@ func (n *Node) startOwnerPolling(ctx context.Context) error {
 		n.runStoreWatch(ctx)
 		return nil
 	})
+	n.startTask(n.runFormerStoreChecks)
 	ctx, cancel := context.WithTimeout(ctx, initialOwnerTimeout)
 	defer cancel()
 	n.startTask(func(ctx context.Context) error {

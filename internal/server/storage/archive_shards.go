@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
 // ShardsDirectory holds the objects of the sealed segments.
@@ -18,8 +19,8 @@ const TailsDirectory = "tails"
 
 // ListArchivedShards maps the name of each shard that has objects or unfinished uploads in Options.Objects to the prefix of some of them.
 func (s *Store) ListArchivedShards(ctx context.Context) (map[entry.ShardName]string, error) {
-	names, err := s.listObjectsAndUploads(ctx, shardsDirectory+"/")
-	tailNames, tailErr := s.listObjectsAndUploads(ctx, TailsDirectory+"/")
+	names, err := objectstore.ListObjectsAndUploads(ctx, s.options.Objects, shardsDirectory+"/")
+	tailNames, tailErr := objectstore.ListObjectsAndUploads(ctx, s.options.Objects, TailsDirectory+"/")
 	if names, err = append(tailNames, names...), cmp.Or(err, tailErr); err != nil {
 		return nil, fmt.Errorf("%w: list %s: %w", ErrObjectStore, shardsDirectory, err)
 	}
@@ -34,7 +35,7 @@ func (s *Store) ListArchivedShards(ctx context.Context) (map[entry.ShardName]str
 
 // HasObjectsWithPrefix reports whether Options.Objects has an object or unfinished upload whose name starts with prefix.
 func (s *Store) HasObjectsWithPrefix(ctx context.Context, prefix string) (bool, error) {
-	names, err := s.listObjectsAndUploads(ctx, prefix)
+	names, err := objectstore.ListObjectsAndUploads(ctx, s.options.Objects, prefix)
 	return len(names) > 0, err
 }
 
@@ -46,16 +47,9 @@ func (s *ShardStore) HasObjectsWithItsName(ctx context.Context) (bool, error) {
 	return s.store.HasObjectsWithPrefix(ctx, s.directory+"-")
 }
 
-func (s *Store) listObjectsAndUploads(ctx context.Context, prefix string) ([]string, error) {
-	names, err := s.options.Objects.ListUploads(ctx, prefix)
-	if err != nil {
-		return nil, err
-	}
-	objects, err := s.options.Objects.List(ctx, prefix)
-	for _, object := range objects {
-		names = append(names, object.Name)
-	}
-	return names, err
+// ListRecordPrefixes returns the prefixes of the objects that hold the shard's records.
+func (s *ShardStore) ListRecordPrefixes() []string {
+	return []string{formatObjectPrefix(s.directory, s.id), TailsDirectory + "/" + FormatShardScope(s.name, s.id) + "/"}
 }
 
 func formatObjectPrefix(shardDirectory string, shardID entry.Hash) string {

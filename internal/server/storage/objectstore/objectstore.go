@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"path"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -52,6 +54,32 @@ type Object struct {
 	Size int64
 	// LacksCopy means that one store of a mirror lacks the object with this size. A listing has it once for each size.
 	LacksCopy bool
+}
+
+// ListObjectsAndUploads returns the names of Bucket.ListUploads and Bucket.List.
+func ListObjectsAndUploads(ctx context.Context, bucket Bucket, prefix string) ([]string, error) {
+	names, err := bucket.ListUploads(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := bucket.List(ctx, prefix)
+	for _, object := range objects {
+		names = append(names, object.Name)
+	}
+	return names, err
+}
+
+// GetLocation returns address without the parameters that only say how to access its store.
+func GetLocation(address string) string {
+	parsed, err := url.Parse(address)
+	if err != nil {
+		return address
+	}
+	location := parsed.Scheme + "://" + parsed.Host + strings.TrimSuffix(path.Clean("/"+parsed.Path), "/")
+	if endpoint := parsed.Query().Get("endpoint"); endpoint != "" {
+		location += "?endpoint=" + strings.TrimSuffix(endpoint, "/")
+	}
+	return location
 }
 
 // Open returns the bucket at a file:// or s3:// URL, without contacting it.

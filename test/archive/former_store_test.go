@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestCompactNamesAStoreWhoseURLWasReplacedByAnother(t *testing.T) {
+	t.Parallel()
+	cluster, _, second := startClusterWithTwoStores(t)
+	third := filepath.Join(t.TempDir(), "third")
+	replaceStore(t, third)
+	for _, process := range cluster.Nodes {
+		restartWithConfig(t, cluster, process, func(config *node.Config) { config.SecondObjectStore = "file://" + third })
+	}
+	cluster.MustRun("", "compact", shard) // Nothing is erased yet.
+	waitForProblem(t, cluster, "store_replaced")
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	requireOutput(t, cluster.Run("", "compact", shard).RequireExitCode(t, 3), second+", which keeps tails/nl.rtm-")
+
+	// A store that is no longer mounted is not empty.
+	testutil.RequireNoError(t, os.RemoveAll(second))
+	requireOutput(t, cluster.Run("", "compact", shard).RequireExitCode(t, 3), second+", which cannot be checked")
+	replaceStore(t, second)
+	cluster.MustRun("", "compact", shard)
+}
+
+func TestCompactTellsAnotherURLOfTheOnlyStoreFromACopyOfIt(t *testing.T) {
+	t.Parallel()
+	parent := t.TempDir()
+	original, link, duplicate := filepath.Join(parent, "nl"), filepath.Join(parent, "link"), filepath.Join(parent, "copy")
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + parent})
+	process := cluster.Nodes[0]
+	cluster.MustRun(oldEvents, "append", shard)
+	cluster.MustRun("", "compact", "nl/*")
+	testutil.RequireNoError(t, os.Symlink(original, link))
+	restartWithConfig(t, cluster, process, func(config *node.Config) { config.ObjectStore = "file://" + link })
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", shard)
+
+	process.Stop()
+	testutil.RequireNoError(t, os.CopyFS(duplicate, os.DirFS(original)))
+	restartWithConfig(t, cluster, process, func(config *node.Config) { config.ObjectStore = "file://" + duplicate })
+	cluster.MustRun("", "erase", shard, "--key", "kept")
+	requireOutput(t, cluster.Run("", "compact", shard).RequireExitCode(t, 3), "which keeps tails/nl.rtm-")
+
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "object-stores", "*"))) {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	cluster.MustRun("", "compact", shard)
+	harness.WaitUntil(t, "status has no problem", func() bool { return !strings.Contains(cluster.Run("", "status", shard).Stdout, "store_replaced") })
+}
