@@ -70,26 +70,53 @@ func TestStatusReportsTheQuarantinedRegistryOfAnUnrelatedRecovery(t *testing.T) 
 func TestErasureReachesTheQuarantineAndAShardThatTheRestoredRegistryLacks(t *testing.T) {
 	t.Parallel()
 	const sharedPayload, portPayload = "payload-in-both-histories", "payload-of-the-lost-port"
+	const singlePayload, keptPayload = "payload-that-is-erased-by-position", "payload-that-no-tombstone-names"
 	cluster, backupDirectory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
 	appendPayload := func(shard, payload string) {
 		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"`+payload+`"}`, "append", shard)
 	}
 	lost := cluster.Nodes[0]
+	appendSingle := func(payload string) uint64 {
+		return harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"single","type":"gate_in","payload":"`+payload+`"}`, "append", "nl/rtm")).Position
+	}
 	appendPayload("nl/rtm", sharedPayload)
+	singlePosition := appendSingle(singlePayload)
 	cluster.MustRun("", "backup", "nl/*", backupDirectory)
+	appendPayload("nl/rtm", abandonedPayload)
+	// The recovered shard gets an event of this key at one of these positions.
+	var keptPosition uint64
+	for range 8 {
+		keptPosition = appendSingle(keptPayload)
+	}
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	appendPayload("nl/ams", portPayload)
 	waitForPositionOnFirstNode(t, cluster, "nl/ams", harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(harness.FormatEvents("later", 1), "append", "nl/ams")).Position)
 	waitForPositionOnFirstNode(t, cluster, "nl/rtm", harness.AppendAndGetPosition(t, cluster, 10))
 	recoverWithoutNode(t, cluster, backupDirectory, cluster.Nodes[1:], lost, lost.Stop)
 	appendForReceipts(t, cluster, 1)
+	reusedPosition := appendSingle("new")
+	if reusedPosition > keptPosition || reusedPosition <= keptPosition-8 {
+		t.Fatalf("the new event has position %d, expected one of the 8 up to %d", reusedPosition, keptPosition)
+	}
 	cluster.MustStart(lost)
 	waitForProblem(t, cluster, "records_quarantined")
 	harness.WaitUntil(t, "the lost node holds the recovered history", func() bool {
 		status, err := operator.GetShardStatus(harness.NewContext(t), cluster.Client, "nl/rtm")
 		return err == nil && status.IsFullyReplicated() && len(status.UnderReplicated) == 0
 	})
+	countInQuarantine := func(payload string) (count int) {
+		for _, path := range testutil.Must(filepath.Glob(filepath.Join(lost.DataDirectory, "storage/quarantine/nl.rtm+*/log-*/*"))) {
+			count += strings.Count(string(testutil.Must(os.ReadFile(path))), payload)
+		}
+		return count
+	}
+	if countInQuarantine(sharedPayload) != 1 || countInQuarantine(singlePayload) != 1 || countInQuarantine(abandonedPayload) != 1 {
+		t.Fatal("the quarantine lacks an event before its erasure")
+	}
 
+	for _, position := range []uint64{singlePosition, reusedPosition} {
+		cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(position))
+	}
 	cluster.MustRun("", "erase", "nl/*", "--key", "erased")
 	endpoint := testutil.Must(cluster.Client.GetEndpoint(harness.NewContext(t), "nl", lost.Name))
 	var compactErr error
@@ -98,15 +125,16 @@ func TestErasureReachesTheQuarantineAndAShardThatTheRestoredRegistryLacks(t *tes
 		_, compactErr = transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
 		return compactErr == nil || strings.Contains(compactErr.Error(), "a shard that the registry has lost")
 	})
-	findPayload := func(directory, payload string) error {
-		if !hasFileWithText(t, filepath.Join(lost.DataDirectory, directory), payload) {
-			return nil
+	for payload, expectedCount := range map[string]int{sharedPayload: 0, singlePayload: 0, abandonedPayload: 0, keptPayload: 8} {
+		if actual := countInQuarantine(payload); actual != expectedCount {
+			t.Errorf("the quarantine has %s %d times, expected %d", payload, actual, expectedCount)
 		}
-		if compactErr == nil {
-			t.Fatalf("Compact has succeeded, although the node keeps %s", payload)
-		}
-		return fmt.Errorf("the node keeps %s", payload)
 	}
-	testutil.ExpectFailure(t, "keeps "+sharedPayload, findPayload("storage/quarantine", sharedPayload))
-	testutil.ExpectFailure(t, "keeps "+portPayload, findPayload(".", portPayload))
+	var err error
+	if hasFileWithText(t, lost.DataDirectory, portPayload) {
+		if err = fmt.Errorf("the node keeps %s", portPayload); compactErr == nil {
+			t.Fatalf("Compact has succeeded, although %v", err)
+		}
+	}
+	testutil.ExpectFailure(t, "keeps "+portPayload, err)
 }

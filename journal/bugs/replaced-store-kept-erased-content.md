@@ -10,7 +10,7 @@
 If that has records which no configured store has, `status` reports `store_replaced`, and `compact` of a shard with a tombstone fails after its other work. Objects are immutable, so the same comparison passes another URL of a configured store, and finds a copy of one.
 A store that does not answer or lacks its marker counts as keeping records, since an empty mount point looks like that. Deleting the node's file is the operator's statement that it has none.
 
-**Tests.** `TestCompactNamesAStoreWhoseURLWasReplacedByAnother`, `TestCompactTellsAnotherURLOfTheOnlyStoreFromACopyOfIt`.
+**Tests.** `TestCompactNamesAReplacedStoreUntilItIsEmpty`, `TestCompactTellsAnotherURLOfTheOnlyStoreFromACopyOfIt`.
 
 **Cost.** One file for each store, and one more step on each node to retire a store. Until then the node lists the former store in each `compact` and every quarter of the deadline.
 A node knows only the stores that it has run with since this version.

@@ -12,7 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-func TestCompactNamesAStoreWhoseURLWasReplacedByAnother(t *testing.T) {
+func TestCompactNamesAReplacedStoreUntilItIsEmpty(t *testing.T) {
 	t.Parallel()
 	cluster, _, second := startClusterWithTwoStores(t)
 	third := filepath.Join(t.TempDir(), "third")

@@ -31,11 +31,16 @@ type abandonedErasure struct {
 	position uint64
 }
 
-// runAbandonedErasure calls eraseAbandoned as often as the other replicas compact.
+// runAbandonedErasure calls eraseAbandoned and eraseQuarantine as often as the other replicas compact.
 func (n *Node) runAbandonedErasure(ctx context.Context) {
 	interval := n.env.ErasureDeadline / compaction.CyclesPerDeadline
 	for wait.Sleep(ctx, interval) {
 		var passes sync.WaitGroup
+		passes.Go(func() {
+			passContext, cancel := context.WithTimeout(ctx, n.env.ErasureDeadline-interval)
+			defer cancel()
+			n.eraseQuarantine(passContext, "")
+		})
 		for _, hosted := range n.listShards() {
 			if definition, _ := n.registry.GetVersion().GetShard(hosted.GetName()); !hosted.abandoned.isDiverged.Load() || definition.HasReplicaOn(n.env.Self) {
 				continue

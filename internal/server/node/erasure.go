@@ -130,6 +130,9 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 		return 0, entry.Errorf(entry.CodeNotReady, "this replica of shard %s follows no leader, so it may lack tombstones", hosted.GetName())
 	}
 	position, err := hosted.Compact(ctx, minPosition)
+	if err == nil {
+		(*Node)(s).eraseQuarantine(ctx, hosted.GetName())
+	}
 	if err == nil && hosted.archive != nil {
 		if err = hosted.archive.WaitUntilErased(ctx, position); err == nil {
 			err = (*Node)(s).checkErasureReachesAllStores(ctx)

@@ -86,6 +86,8 @@ type health struct {
 	problems sync.Map
 	// wipedReplicas holds the former replicas whose records the write-ahead log is known to lack.
 	wipedReplicas sync.Map
+	// quarantineErasure is the progress of eraseQuarantine.
+	quarantineErasure quarantineErasure
 	// preferenceMutex keeps an outdated preference for leadership from replacing a newer one.
 	preferenceMutex sync.Mutex
 }

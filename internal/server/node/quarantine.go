@@ -121,7 +121,7 @@ func (n *Node) checkQuarantine(name entry.ShardName) error {
 			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps a history of %s in %s, from a recovery that the current history does not record, or from a fork; "+
 				"if that history was the valid one, repeat the registry's changes since then; then delete the directory", n.config.Name, registryName, path)
 		default:
-			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps an abandoned history of %s in %s, which no erasure reaches; save it elsewhere or delete it", n.config.Name, found, path)
+			return entry.Errorf(entry.CodeAlreadyExists, "node %s keeps an abandoned history of %s in %s, which may have copies of erased events; save it elsewhere or delete it", n.config.Name, found, path)
 		}
 	}
 	return err

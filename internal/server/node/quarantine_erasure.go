@@ -1,0 +1,119 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/proof"
+)
+
+// quarantineErasure is the progress of erasure in the quarantine.
+type quarantineErasure struct {
+	mutex sync.Mutex
+	// heads maps a directory to the head of its shard up to which it has the tombstones applied.
+	heads map[string]proof.Head
+}
+
+// eraseQuarantine applies the tombstones of the named shard, or of each if name is empty, to its histories in the
+// quarantine. It only logs a failure, because checkQuarantine reports those directories anyway.
+func (n *Node) eraseQuarantine(ctx context.Context, name entry.ShardName) {
+	directories, err := n.env.Store.ListQuarantinedShards()
+	for directory, found := range directories {
+		if definition, isListed := n.registry.GetVersion().GetShard(found); isListed && !found.IsRegistry() && cmp.Or(name, found) == found {
+			err = errors.Join(err, n.eraseQuarantinedHistory(ctx, directory, found, definition.ID))
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		n.logger.Warn("erasures have not reached the quarantine", "error", err)
+	}
+}
+
+func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, name entry.ShardName, shardID entry.Hash) error {
+	logClient, err := n.getLogClient()
+	if err != nil {
+		return err
+	}
+	head, err := logClient.GetConfirmedHead(ctx, name, 0)
+	if err != nil {
+		return err
+	}
+	progress := &n.health.quarantineErasure
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	var after uint64
+	if previous, isKnown := progress.heads[directory]; isKnown {
+		// A further recovery may have replaced the tombstones that were applied.
+		if evidence, err := logClient.CompareHeads(ctx, name, previous, head); err == nil && evidence == nil {
+			after = previous.Size
+		}
+	}
+	if after >= head.Size {
+		return nil
+	}
+	logs, err := n.env.Store.OpenQuarantinedLogs(ctx, directory, shardID)
+	for _, log := range logs {
+		if after == 0 {
+			err = errors.Join(err, log.Compact(ctx))
+		}
+		if from := max(after+1, log.Positions.From); from <= head.Size {
+			err = errors.Join(err, applyTombstonesToQuarantine(ctx, logClient, name, log, client.Query{Kind: entry.KindTombstone, From: from, To: head.Size}))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if progress.heads == nil {
+		progress.heads = map[string]proof.Head{}
+	}
+	progress.heads[directory] = head
+	return nil
+}
+
+// applyTombstonesToQuarantine erases from log what the tombstones of query name, except those that log has itself.
+// It keeps the events at the positions after the last common one, which are not those that a tombstone names.
+func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, name entry.ShardName, log *storage.QuarantinedLog, query client.Query) (firstErr error) {
+	isCommon := func(record client.Record) (bool, error) {
+		if record.Position > log.Positions.To {
+			return false, nil
+		}
+		chainHash, err := log.GetChainHash(record.Position)
+		return chainHash == record.ChainHash, err
+	}
+	findFirstAbandoned := sync.OnceValue(func() uint64 {
+		first := log.Positions.From
+		return first + uint64(sort.Search(int(min(log.Positions.To, query.To)+1-first), func(index int) bool {
+			record, err := logClient.GetRecord(ctx, name, first+uint64(index))
+			var hasRecord bool
+			if err == nil {
+				hasRecord, err = isCommon(record)
+			}
+			firstErr = cmp.Or(firstErr, err)
+			return !hasRecord
+		}))
+	})
+	var targets []entry.Target
+	eraseTargets := func() error {
+		defer func() { targets = nil }()
+		return log.EraseAbandoned(ctx, slices.DeleteFunc(targets, func(target entry.Target) bool { return target.Position != 0 && target.Position >= findFirstAbandoned() }))
+	}
+	for record, err := range logClient.FindRecords(ctx, name, query) {
+		if err != nil {
+			return err
+		}
+		if hasRecord, err := isCommon(record); hasRecord || err != nil {
+			firstErr = cmp.Or(firstErr, err)
+		} else if targets = append(targets, record.Entry.Tombstone.Targets...); len(targets) >= maxAbandonedTargetCount {
+			err = eraseTargets()
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	err := eraseTargets()
+	return cmp.Or(err, firstErr)
+}
