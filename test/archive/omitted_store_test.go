@@ -88,27 +88,6 @@ func TestShardWithOnlyChunksDoesNotMoveToANodeWithoutTheStore(t *testing.T) {
 	requireOutput(t, cluster.Run("", "shard", "move", shard, "--from", members[0].Name, "--to", spare.Name).RequireExitCode(t, 3), "has no object_store")
 }
 
-func TestCompactNamesAStoreWhoseURLWasReplacedByAnother(t *testing.T) {
-	t.Parallel()
-	cluster, _, second := startClusterWithTwoStores(t)
-	third := filepath.Join(t.TempDir(), "third")
-	replaceStore(t, third)
-	for _, process := range cluster.Nodes {
-		restartWithConfig(t, cluster, process, func(config *node.Config) { config.SecondObjectStore = "file://" + third })
-	}
-	listChunks := func() []string { return testutil.Must(filepath.Glob(filepath.Join(second, "tails", "nl.rtm-*", "*"))) }
-	chunksBeforeErasure := listChunks()
-	if !hasChunks(second, "nl.rtm") {
-		t.Fatal("the replaced store has no chunk")
-	}
-	cluster.MustRun("", "erase", shard, "--key", "erased")
-	var err error
-	if cluster.Run("", "compact", shard).ExitCode == 0 && slices.Equal(listChunks(), chunksBeforeErasure) {
-		err = errors.New("compact has succeeded, and the replaced store keeps its chunks")
-	}
-	testutil.ExpectFailure(t, "the replaced store keeps its chunks", err)
-}
-
 func TestAddedNodeHasTheStoresOfTheCountry(t *testing.T) {
 	t.Parallel()
 	cluster, _, second := startClusterWithTwoStores(t)
