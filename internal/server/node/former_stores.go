@@ -101,7 +101,7 @@ func (n *Node) checkFormerStores(ctx context.Context, prefixes ...string) error 
 		switch {
 		case errors.Is(readErr, fs.ErrNotExist):
 		case readErr != nil || findErr != nil:
-			return fmt.Errorf("no erasure reaches the former object store %s, which cannot be checked (%v); if it is lost or empty, or is a configured store under another URL, delete %s",
+			return fmt.Errorf("no erasure reaches the former object store %s, which cannot be checked (%w); if it is lost or empty, or is a configured store under another URL, delete %s",
 				objectstore.GetLocation(storeURL), errors.Join(readErr, findErr), path)
 		case name != "":
 			return fmt.Errorf("no erasure reaches the former object store %s, which keeps %s; once the configured stores are complete, empty it, and delete %s", objectstore.GetLocation(storeURL), name, path)
