@@ -62,6 +62,11 @@ type OutboxResult struct {
 	Result
 }
 
+// IsLost reports whether the entry was saved, and a restore has lost it.
+func (r OutboxResult) IsLost() bool {
+	return r.Outcome == Refused && entry.GetCode(r.Err) == entry.CodeChainMismatch
+}
+
 // Outbox is a durable queue of entries for one shard. A device enqueues entries without a network,
 // and Upload appends each of them exactly once and in order, whenever the process crashes and even
 // if the key's grant is replaced in between. It is safe for concurrent use by one process.
@@ -316,10 +321,8 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 				} else if record.outcome != Refused || isSuperseded[string(queued.ID)] {
 					continue
 				}
-				if record.isLost() {
-					if err := addFormerReceipt(tx, queued.ID, record); err != nil {
-						return err
-					}
+				if err := updateFormerReceipts(tx, queued, record); err != nil {
+					return err
 				}
 				if getFormerReceipts(tx, queued.ID) != nil {
 					pushID = pushRequeuedID

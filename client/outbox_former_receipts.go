@@ -23,13 +23,22 @@ func getFormerReceipts(tx *bbolt.Tx, id []byte) []byte {
 	return nil
 }
 
-// addFormerReceipt keeps the receipt of a lost record that Enqueue replaces.
-func addFormerReceipt(tx *bbolt.Tx, id []byte, lost outboxRecord) error {
+// updateFormerReceipts precedes the replacement of refused by queued. It keeps the receipt of a lost record,
+// and forgets all receipts if queued has other content.
+func updateFormerReceipts(tx *bbolt.Tx, queued OutboxEntry, refused outboxRecord) error {
+	id := queued.ID
+	if !refused.isLost() && getFormerReceipts(tx, id) == nil {
+		return nil
+	}
 	bucket, err := tx.CreateBucketIfNotExists(formerReceiptBucket)
 	if err != nil {
 		return err
+	} else if stored := getFingerprint(tx, id); stored != nil && len(queued.Fingerprint) > 0 && !bytes.Equal(stored, queued.Fingerprint) {
+		return bucket.Delete(id)
+	} else if !refused.isLost() {
+		return nil
 	}
-	saved := outboxRecord{outcome: Saved, position: lost.position, chainHash: lost.chainHash, isInCountry: lost.isInCountry}
+	saved := outboxRecord{outcome: Saved, position: refused.position, chainHash: refused.chainHash, isInCountry: refused.isInCountry}
 	return bucket.Put(id, codec.AppendBytes(bytes.Clone(bucket.Get(id)), saved.encode()))
 }
 

@@ -105,3 +105,16 @@ func TestQueuedLinesWaitForLostOnesUntilThoseAreSkipped(t *testing.T) {
 	f.appendLines(f.writer, AssumeNothing, "")
 	f.requireLog("scan1 scan3")
 }
+
+func TestIDOfALostLineIsRefusedForOtherContent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendLines(f.writer, AssumeNothing, "1=scan_kept 2=scan_lost")
+	f.restoreShard()
+	f.appendLines(f.writer, AssumeNothing, "")
+	if !f.appendLines(f.writer, AssumeNothing, "2=scan_other").hasFailure {
+		t.Error("other content under the ID of a lost line has succeeded")
+	}
+	f.appendLines(f.writer, AssumeNothing, "2=scan_lost")
+	f.requireLog("scan_kept scan_lost")
+}

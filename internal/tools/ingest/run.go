@@ -269,7 +269,7 @@ func (r *Run) identifyEntry(ctx context.Context, inputs []Entry, namedFingerprin
 	isAccepted := stored.Outcome == client.Saved || stored.Outcome == client.Unknown
 	if input.ID != "" {
 		earlier := namedFingerprints[input.ID]
-		if isAccepted {
+		if isAccepted || stored.IsLost() {
 			earlier = stored.Fingerprint
 		}
 		if earlier != nil && !bytes.Equal(earlier, queued.Fingerprint) {

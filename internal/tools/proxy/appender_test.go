@@ -91,3 +91,19 @@ func TestRepeatOfARefusedRequestIsNotQueuedWithAnUnresolvedCondition(t *testing.
 	// The cluster has no ConditionService. Only a queued request would get entry.CodeTypeNotAllowed.
 	testutil.RequireCode(t, appender.AppendEvents(t.Context(), port.Name, "key", content).Err, entry.CodeUnavailable)
 }
+
+func TestFirstRepeatAfterARestoreAppendsALostRequestAgain(t *testing.T) {
+	cluster := fakecluster.Start(t, 1)
+	signer, backupPosition := cluster.Log.AddWriter("scanner", entry.PermissionAppend).Signers[0], cluster.Log.GetPosition()
+	directory, content := t.TempDir(), Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+	for range 2 {
+		cluster.Log = cluster.Log.Fork(backupPosition)
+		cluster.SetBehavior(fakecluster.Behavior{Log: cluster.Log})
+		appender := testutil.Must(OpenAppender(cluster.NewClient(signer), directory, time.Hour))
+		result := appender.AppendEvents(t.Context(), cluster.Log.Name, "key", content)
+		appender.Close()
+		if testutil.RequireNoError(t, result.Err); result.Receipt.Position != backupPosition+1 || cluster.Log.GetPosition() != backupPosition+1 {
+			t.Errorf("the receipt has position %d and the log %d, expected %d", result.Receipt.Position, cluster.Log.GetPosition(), backupPosition+1)
+		}
+	}
+}

@@ -127,7 +127,10 @@ func (u *uploader) runUploads(ctx context.Context) {
 			for range len(u.requests) {
 				batch = append(batch, <-u.requests)
 			}
-			u.uploadBatch(ctx, batch)
+			// Only an upload shows that a restore has lost a saved request.
+			for len(batch) > 0 {
+				batch = u.uploadBatch(ctx, batch)
+			}
 		case now := <-ticks:
 			if count, _ := u.outbox.CountQueued(); count > 0 {
 				logFailure("upload queued entries", u.outbox.Upload(ctx, u.client, nil))
@@ -168,7 +171,8 @@ func (u *uploader) refuseReusedKeys(batch []*request) (accepted []*request) {
 	return accepted
 }
 
-func (u *uploader) uploadBatch(ctx context.Context, batch []*request) {
+// uploadBatch answers the requests of batch, except those that it returns: Enqueue has skipped them as saved, and they are lost.
+func (u *uploader) uploadBatch(ctx context.Context, batch []*request) (lost []*request) {
 	u.mutex.Lock()
 	batch = slices.DeleteFunc(batch, func(pending *request) bool { return pending.isAbandoned.Load() })
 	u.storingBatch, u.stored = batch, make(chan struct{})
@@ -186,11 +190,16 @@ func (u *uploader) uploadBatch(ctx context.Context, batch []*request) {
 	uploadErr := u.outbox.Upload(ctx, u.client, nil)
 	for _, pending := range batch {
 		stored, err := u.outbox.GetResult(pending.ID)
-		if enqueueErr != nil && stored.Outcome != client.Saved {
+		switch {
+		case enqueueErr != nil && stored.Outcome != client.Saved:
 			stored.Result = u.getUnansweredResult(pending, enqueueErr)
-		} else if err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed() {
+		case stored.IsLost():
+			lost = append(lost, pending)
+			continue
+		case err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed():
 			stored.Result = newUnknownResult(cmp.Or(enqueueErr, uploadErr, err))
 		}
 		pending.result <- stored.Result
 	}
+	return lost
 }
