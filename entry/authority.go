@@ -158,6 +158,9 @@ type Genesis struct {
 	// Predecessor is the ID of the country's shard if this is a port that inherits its authority, or else zero.
 	// The inherited grants and root keys then replace Creator and Roots, which authorize no entry.
 	Predecessor Hash
+	// ProvesFacts excludes unsigned changes of authority. A port with a Predecessor then opens only with the facts of the
+	// state that it inherits, and any other shard starts as after its final backfill. It needs FeatureLevelProvedFacts.
+	ProvesFacts bool
 }
 
 // BuildGenesis returns the encoded genesis entry signed by creator, and the shard's ID. It sets
@@ -178,11 +181,18 @@ func BuildGenesis(genesis Genesis, creator *Signer) (data []byte, shardID Hash, 
 
 func (g *Genesis) appendEncoding(buffer []byte) []byte {
 	buffer = append(codec.AppendBytes(buffer, g.Name), g.Nonce[:]...)
+	return appendChanges(g.Creator.appendEncoding(g.Roots.appendEncoding(buffer)), g.listEncodedChanges())
+}
+
+func (g *Genesis) listEncodedChanges() []Change {
 	changes := g.Changes
 	if g.Predecessor != (Hash{}) {
 		changes = []Change{setPredecessor{g.Predecessor}}
 	}
-	return appendChanges(g.Creator.appendEncoding(g.Roots.appendEncoding(buffer)), changes)
+	if g.ProvesFacts {
+		changes = append(slices.Clip(changes), proveFacts{})
+	}
+	return changes
 }
 
 func readGenesis(reader *codec.Reader) *Genesis {
@@ -190,7 +200,13 @@ func readGenesis(reader *codec.Reader) *Genesis {
 	reader.ReadInto(genesis.Nonce[:])
 	genesis.Roots = readRoots(reader)
 	genesis.Creator = readGrant(reader)
-	if genesis.Changes = readChanges(reader); len(genesis.Changes) == 1 {
+	genesis.Changes = readChanges(reader)
+	if last := len(genesis.Changes) - 1; last >= 0 {
+		if _, genesis.ProvesFacts = genesis.Changes[last].(proveFacts); genesis.ProvesFacts {
+			genesis.Changes = append([]Change(nil), genesis.Changes[:last]...)
+		}
+	}
+	if len(genesis.Changes) == 1 {
 		if change, _ := genesis.Changes[0].(setPredecessor); change.shardID != (Hash{}) {
 			genesis.Predecessor, genesis.Changes = change.shardID, nil
 		}
@@ -205,7 +221,8 @@ func (g *Genesis) validate() error {
 	if !g.Name.IsRegistry() && len(g.Changes) > 0 {
 		return newMalformedError("genesis of %.80q has registry changes but is not a registry", g.Name)
 	}
-	return cmp.Or(validateShardName(g.Name), g.Roots.validate(), g.Creator.validate(), validateChanges(g.Changes, 0))
+	return cmp.Or(validateShardName(g.Name), g.Roots.validate(), g.Creator.validate(), validateChanges(g.Changes, 0),
+		validateCount("registry change", len(g.listEncodedChanges()), 0, MaxChanges))
 }
 
 func validateShardName(name ShardName) error {

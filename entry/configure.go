@@ -188,6 +188,8 @@ func readChange(reader *codec.Reader) Change {
 		return PlanSplit{Port: ShardName(reader.ReadString()), Entry: bytes.Clone(reader.ReadBytes())}
 	case changeSetPredecessor:
 		return setPredecessor{readHash(reader)}
+	case changeProveFacts:
+		return proveFacts{}
 	default:
 		reader.Fail("unknown registry change type %d", changeType)
 		return nil

@@ -13,6 +13,9 @@ const (
 	// FeatureLevelPrunedCreator adds the import of a shard whose creator's grant a checkpoint has pruned, and unsequenced splits.
 	FeatureLevelPrunedCreator
 
+	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
+	FeatureLevelProvedFacts = FeatureLevelPrunedCreator
+
 	// LatestFeatureLevel is the highest level that this program supports.
 	LatestFeatureLevel = FeatureLevelPrunedCreator
 )
@@ -39,12 +42,31 @@ func (e *Entry) GetFeatureLevel() FeatureLevel {
 	if e.Kind == KindInherit && e.Inherit.Record != nil && e.Inherit.Record.HasPrunedCreator() || e.IsUnsequencedSplit() {
 		return FeatureLevelPrunedCreator
 	}
+	if e.Kind == KindInherit && len(e.Inherit.State) != 0 {
+		return FeatureLevelProvedFacts
+	}
+	level := e.Kind.GetFeatureLevel()
 	if e.Kind == KindConfigure {
 		for _, change := range e.Configure.Changes {
-			if changeType := change.appendEncoding(nil)[0]; changeType > changeSetFeatureLevel || createsInheritingPort(change) {
-				return FeatureLevelRecordedFacts
-			}
+			level = max(level, getChangeLevel(change))
 		}
 	}
-	return e.Kind.GetFeatureLevel()
+	return level
+}
+
+// getChangeLevel returns the lowest level at which nodes admit change.
+func getChangeLevel(change Change) FeatureLevel {
+	var genesis Genesis
+	if creation, isCreation := change.(CreateShard); isCreation {
+		if decoded, err := Decode(creation.Genesis); err == nil && decoded.Genesis != nil {
+			genesis = *decoded.Genesis
+		}
+	}
+	switch {
+	case genesis.ProvesFacts:
+		return FeatureLevelProvedFacts
+	case genesis.Predecessor != Hash{} || change.appendEncoding(nil)[0] > changeSetFeatureLevel:
+		return FeatureLevelRecordedFacts
+	}
+	return FeatureLevelInitial
 }

@@ -17,11 +17,12 @@ const (
 	inheritRecord
 	inheritFact
 	inheritEnd
+	inheritState
 )
 
 // Inherit is one step of a port's import of the authority in its country's shard, the predecessor.
-// Replicas derive it and nobody signs it. An import is one Start, the Records, the Facts and one End.
-// Exactly one of those four fields is set.
+// Replicas derive it and nobody signs it. An import is one Start, the Records, the Facts, any parts of the State
+// and one End. Exactly one of those five fields is set.
 type Inherit struct {
 	// StateHash is that of the predecessor's checkpoint whose grants are imported. It identifies the import.
 	StateHash Hash `json:"state_hash"`
@@ -31,8 +32,10 @@ type Inherit struct {
 	Start  *InheritStart    `json:"start,omitempty"`
 	Record *InheritedRecord `json:"record,omitempty"`
 	// Fact is an encoded part of the predecessor's authority that its grants and rotations do not define.
-	Fact []byte      `json:"fact,omitempty"`
-	End  *InheritEnd `json:"end,omitempty"`
+	Fact []byte `json:"fact,omitempty"`
+	// State is the next part of the encoded state with StateHash, which proves the facts.
+	State []byte      `json:"state,omitempty"`
+	End   *InheritEnd `json:"end,omitempty"`
 }
 
 // InheritStart shows that the predecessor has the port's split, and a checkpoint after it.
@@ -79,7 +82,7 @@ func (r *InheritedRecord) HasPrunedCreator() bool {
 type InheritEnd struct {
 	// SplitPosition is the position of the port's split in the predecessor.
 	SplitPosition uint64 `json:"split_position"`
-	// EpochNumber is that of the predecessor's imported state. No verdict depends on it.
+	// EpochNumber is that of the predecessor's imported state. A verdict checks it only in an import with that State.
 	EpochNumber uint64 `json:"epoch_number"`
 }
 
@@ -119,6 +122,8 @@ func (i *Inherit) appendEncoding(buffer []byte) []byte {
 		return binary.AppendUvarint(binary.AppendUvarint(buffer, i.Record.SignerGrant), i.Record.TargetGrant)
 	case i.End != nil:
 		return binary.AppendUvarint(binary.AppendUvarint(append(buffer, inheritEnd), i.End.SplitPosition), i.End.EpochNumber)
+	case len(i.State) != 0:
+		return codec.AppendBytes(append(buffer, inheritState), i.State)
 	}
 	return codec.AppendBytes(append(buffer, inheritFact), i.Fact)
 }
@@ -135,6 +140,8 @@ func readInherit(reader *codec.Reader) *Inherit {
 		}
 	case inheritFact:
 		inherit.Fact = bytes.Clone(reader.ReadBytes())
+	case inheritState:
+		inherit.State = bytes.Clone(reader.ReadBytes())
 	case inheritEnd:
 		inherit.End = &InheritEnd{SplitPosition: reader.ReadUvarint(), EpochNumber: reader.ReadUvarint()}
 	default:
@@ -145,14 +152,14 @@ func readInherit(reader *codec.Reader) *Inherit {
 
 func (i *Inherit) validate() error {
 	partCount := 0
-	for _, isSet := range []bool{i.Start != nil, i.Record != nil, len(i.Fact) != 0, i.End != nil} {
+	for _, isSet := range []bool{i.Start != nil, i.Record != nil, len(i.Fact) != 0, len(i.State) != 0, i.End != nil} {
 		if isSet {
 			partCount++
 		}
 	}
 	switch {
 	case partCount != 1:
-		return newMalformedError("inherit entry has %d of start, record, fact and end, expected 1", partCount)
+		return newMalformedError("inherit entry has %d of start, record, fact, state and end, expected 1", partCount)
 	case (i.Start != nil) != (i.Index == 0):
 		return newMalformedError("inherit entry has index %d: exactly the start has index 0", i.Index)
 	case i.Start != nil:
@@ -203,14 +210,5 @@ func (c setPredecessor) appendEncoding(buffer []byte) []byte {
 }
 
 func (setPredecessor) validate() error {
-	return newMalformedError("change type %d must be the only change of a port's genesis, with a nonzero shard ID", changeSetPredecessor)
-}
-
-func createsInheritingPort(change Change) bool {
-	creation, isCreation := change.(CreateShard)
-	if !isCreation {
-		return false
-	}
-	decoded, err := Decode(creation.Genesis)
-	return err == nil && decoded.Genesis != nil && decoded.Genesis.Predecessor != Hash{}
+	return newMalformedError("change type %d must be the first change of a port's genesis, with a nonzero shard ID", changeSetPredecessor)
 }

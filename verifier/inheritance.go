@@ -32,6 +32,19 @@ type partialImport struct {
 	checkpointTimestamp int64
 	// records are the import's accepted entries, without timestamps. They are its encoding in the state.
 	records []entry.Record
+	// facts and state are the accepted parts of those two types, for checkFacts.
+	facts              [][]byte
+	state              []byte
+	hasRecordAfterFact bool
+}
+
+// addEntry follows the effects of an accepted inherit entry that does not end the import.
+func (p *partialImport) addEntry(inherit *entry.Inherit, record entry.Record) {
+	p.records, p.state = append(p.records, record), append(p.state, inherit.State...)
+	p.hasRecordAfterFact = p.hasRecordAfterFact || inherit.Record != nil && len(p.facts) > 0
+	if len(inherit.Fact) != 0 {
+		p.facts = append(p.facts, inherit.Fact)
+	}
 }
 
 // GetInheritance returns the progress of the shard's import.
@@ -71,7 +84,7 @@ func (v *Verifier) judgeInherit(e *entry.Entry, data []byte, position uint64) (a
 	switch inherit, partial := e.Inherit, v.partialImport; {
 	case !v.inheritance.IsPending:
 		return nil, newInheritanceError("shard %s is not a pending port", v.name)
-	case inherit.Start != nil && (partial == nil || inherit.StateHash != partial.checkpoint.StateHash):
+	case inherit.Start != nil && (partial == nil || inherit.StateHash != partial.checkpoint.StateHash || v.provesFacts()):
 		applyPart, err = v.judgeImportStart(inherit)
 	case partial == nil || inherit.StateHash != partial.checkpoint.StateHash || inherit.Index != uint64(len(partial.records)):
 		return nil, newInheritanceError("entry %d of the import of state %s does not continue the port's import, which has %d entries", inherit.Index, inherit.StateHash, v.inheritance.NextIndex)
@@ -79,12 +92,14 @@ func (v *Verifier) judgeInherit(e *entry.Entry, data []byte, position uint64) (a
 		applyPart, err = partial.PrepareRecord(e, position)
 	case inherit.End != nil:
 		return v.judgeImportEnd(inherit.End, position)
+	case len(inherit.State) != 0:
+		applyPart = func() {}
 	default:
 		applyPart, err = partial.PrepareFact(inherit.Fact)
 	}
 	return func() {
 		applyPart()
-		v.partialImport.records = append(v.partialImport.records, entry.Record{Position: position, Data: bytes.Clone(data)})
+		v.partialImport.addEntry(e.Inherit, entry.Record{Position: position, Data: bytes.Clone(data)})
 		v.inheritance.NextIndex = len(v.partialImport.records)
 	}, err
 }
@@ -117,6 +132,11 @@ func (v *Verifier) judgeImportStart(inherit *entry.Inherit) (apply func(), err *
 func (v *Verifier) judgeImportEnd(end *entry.InheritEnd, position uint64) (apply func(), err *entry.Error) {
 	if end.SplitPosition != v.inheritance.SplitPosition {
 		return nil, newInheritanceError("import ends with split position %d, expected %d", end.SplitPosition, v.inheritance.SplitPosition)
+	}
+	if v.provesFacts() || len(v.partialImport.state) != 0 {
+		if err := v.partialImport.checkFacts(end.EpochNumber); err != nil {
+			return nil, err
+		}
 	}
 	return func() {
 		v.authority, v.partialImport = v.partialImport.Finish(v.partialImport.checkpointTimestamp), nil

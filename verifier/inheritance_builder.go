@@ -16,6 +16,8 @@ type InheritanceSource struct {
 	State             []byte
 	// Records are at ListInheritedPositions(State).
 	Records []entry.Record
+	// ProvesFacts is that of the port's genesis.
+	ProvesFacts bool
 }
 
 // ListInheritedPositions returns, in ascending order, the positions of the genesis, grants and rotations
@@ -83,6 +85,11 @@ func (s *InheritanceSource) listParts(predecessor *Verifier) []entry.Inherit {
 	}
 	for _, fact := range predecessor.authority.ListFacts() {
 		parts = append(parts, entry.Inherit{Fact: fact})
+	}
+	if s.ProvesFacts {
+		for part := range slices.Chunk(s.State, maxStatePartBytes) {
+			parts = append(parts, entry.Inherit{State: part})
+		}
 	}
 	return append(parts, entry.Inherit{End: &entry.InheritEnd{SplitPosition: s.Split.Position, EpochNumber: predecessor.GetEpochNumber()}})
 }

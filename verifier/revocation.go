@@ -62,8 +62,10 @@ func (v *Verifier) CheckBackfill(prepared *Prepared, timestamp int64) *entry.Err
 	return err
 }
 
-func (v *Verifier) encodeKeyFacts() []byte {
-	if facts := v.authority.ListFacts(); len(facts) > 0 {
+func (v *Verifier) encodeKeyFacts() []byte { return encodeFacts(v.authority.ListFacts()) }
+
+func encodeFacts(facts [][]byte) []byte {
+	if len(facts) > 0 {
 		return codec.AppendList(nil, facts, codec.AppendBytes)
 	}
 	return nil

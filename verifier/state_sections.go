@@ -11,14 +11,20 @@ type stateSection struct {
 	decode func(v *Verifier, reader *codec.Reader)
 }
 
+// The tags of the sections that a port reads from its predecessor's state.
+const (
+	keyFactsTag = 3
+	epochsTag   = 5
+)
+
 // listStateSections returns the sections, indexed by tag. Tag 0 is not used.
 func listStateSections() []stateSection {
 	return []stateSection{
-		0: {},
-		1: {(*Verifier).encodeSplits, (*Verifier).readSplits},
-		2: {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
-		3: {(*Verifier).encodeKeyFacts, (*Verifier).readKeyFacts},
-		5: {encodeEpochs, decodeEpochs},
+		0:           {},
+		1:           {(*Verifier).encodeSplits, (*Verifier).readSplits},
+		2:           {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
+		keyFactsTag: {(*Verifier).encodeKeyFacts, (*Verifier).readKeyFacts},
+		epochsTag:   {encodeEpochs, decodeEpochs},
 	}
 }
 

@@ -59,6 +59,8 @@ func describeInherit(content *entry.Entry) string {
 		return fmt.Sprintf("inherit the country's position %d, revoked there at %d: %s", inherit.Record.Position, inherit.Record.RevokedAt, describeEntry(content.GetAuthorityEntry()))
 	case inherit.Record != nil:
 		return fmt.Sprintf("inherit the country's position %d: %s", inherit.Record.Position, describeEntry(content.GetAuthorityEntry()))
+	case len(inherit.State) != 0:
+		return fmt.Sprintf("inherit %d bytes of the country's state, which proves its revocations", len(inherit.State))
 	case inherit.End != nil:
 		return fmt.Sprintf("open the port, after the country's position %d", inherit.End.SplitPosition)
 	}

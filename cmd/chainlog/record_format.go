@@ -129,6 +129,9 @@ func getEntryDetails(content *entry.Entry) any {
 		if predecessor := content.Genesis.Predecessor; predecessor != (entry.Hash{}) {
 			details["predecessor"] = predecessor
 		}
+		if content.Genesis.ProvesFacts {
+			details["proves_facts"] = true
+		}
 		return details
 	case entry.KindSplit:
 		return content.Split

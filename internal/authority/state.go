@@ -116,6 +116,10 @@ func (s *State) HasPermission(key entry.PublicKey, permission entry.Permissions,
 // ApplyGenesis adds the root keys and the creator's grant, from a genesis that passed CheckGenesis.
 func (s *State) ApplyGenesis(genesis *entry.Genesis) {
 	s.addCreator(entry.NewRootState(genesis.Roots), genesis, entry.GenesisPosition)
+	if genesis.ProvesFacts {
+		s.StartTrackingKeys()
+		s.startCharging()
+	}
 }
 
 func (s *State) addCreator(root entry.GrantState, genesis *entry.Genesis, position uint64) {

@@ -227,6 +227,7 @@ func (s *State) createShard(creation entry.CreateShard) error {
 	if shard.Inherits = predecessor != (entry.Hash{}); shard.Inherits && predecessor != s.shards[entry.ShardName(s.GetCountry())].ID {
 		return fmt.Errorf("predecessor %s of %s is not the ID of shard %s", predecessor, name, s.GetCountry())
 	}
+	shard.ProvesFacts = decoded.Genesis.ProvesFacts
 	s.shards[name] = shard
 	return s.addReplicaSet(entry.AddReplicaSet{Shard: name, Nodes: creation.Nodes, StartPosition: entry.GenesisPosition})
 }

@@ -47,6 +47,8 @@ type ShardDefinition struct {
 	CreatedAt uint64
 	// Inherits is true for a port whose genesis names the country's shard as its predecessor.
 	Inherits bool
+	// ProvesFacts is that of the genesis in a CreateShard.
+	ProvesFacts bool
 	// ReplicaSets are in the order in which they were added.
 	ReplicaSets   []ReplicaSet
 	fencePosition uint64

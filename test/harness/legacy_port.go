@@ -13,7 +13,10 @@ func (c *Cluster) CreatePortWithoutSplit(creator *client.Client, port entry.Shar
 	ctx, signer, registryName := NewContext(c.t), creator.GetSigner(), entry.GetRegistryName(port.GetCountry())
 	state := testutil.Must(creator.GetVerifier(ctx, registryName))
 	root, _ := state.GetGrant(entry.RootGrant)
-	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: port, Roots: root.Roots, Creator: state.ListGrantsOf(signer.GetPublicKey())[0].Grant}, signer)
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{
+		Name: port, Roots: root.Roots, Creator: state.ListGrantsOf(signer.GetPublicKey())[0].Grant,
+		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts, // or else the nodes append a backfill
+	}, signer)
 	testutil.RequireNoError(c.t, err)
 	registry, _ := state.GetRegistry().GetShard(registryName)
 	testutil.Must(creator.Configure(ctx, port.GetCountry(), entry.CreateShard{Genesis: genesis, Nodes: registry.ListOpenSets()[0].Nodes}))

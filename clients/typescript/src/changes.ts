@@ -71,9 +71,8 @@ function decodeNode(decoder: Decoder): RegisteredNode {
   };
 }
 
-/** Decodes a `change`. */
-export function decodeChange(decoder: Decoder): Change {
-  const type = decoder.readUint8();
+/** Decodes a `change`, or its fields if the caller has read its `type`. */
+export function decodeChange(decoder: Decoder, type = decoder.readUint8()): Change {
   switch (type) {
     case 1:
       return { type: "putNode", node: decodeNode(decoder) };

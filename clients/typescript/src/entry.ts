@@ -12,14 +12,7 @@ import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { decodeEpoch, type Epoch } from "./epoch.js";
 import { ChainlogError } from "./errors.js";
 import { decodeShardName, getRegistryName, isPort } from "./names.js";
-import {
-  decodeInherit,
-  decodePredecessor,
-  decodeSplit,
-  type Inherit,
-  INHERIT_KIND,
-  type Split,
-} from "./port_entries.js";
+import { decodeInherit, decodeSplit, type Inherit, INHERIT_KIND, type Split } from "./port_entries.js";
 import { SIGNATURE_SIZE } from "./signature.js";
 
 /** The size in bytes of an event's salt. */
@@ -32,6 +25,8 @@ export const ENTRY_VERSION = 1;
 export const CONTINUES_FLAG = 0x80;
 /** The limit of an encoded entry, in bytes. */
 export const MAX_ENTRY_SIZE = 1 << 20;
+const PREDECESSOR_CHANGE = 14;
+const PROVE_FACTS_CHANGE = 17;
 const MAX_LIST_LENGTH = 1000;
 
 /** An event with its content. */
@@ -67,6 +62,8 @@ export interface Genesis {
   changes: Change[];
   /** The ID of the country's shard, if this is a port that inherits its authority. */
   predecessor: Buffer | undefined;
+  /** Whether the shard starts as after its final backfill or, with a predecessor, opens only with proved facts. */
+  provesFacts: boolean;
 }
 
 /** The fields of a key's revocation. `signer` is zero for the root keys, and `country` is empty for one shard. */
@@ -156,17 +153,38 @@ function decodeEvents(decoder: Decoder): { fields: Fields; stubSize: number } {
   return { fields: { kind: "events", events }, stubSize };
 }
 
+function decodeGenesisChanges(decoder: Decoder, shard: string) {
+  const result: Pick<Genesis, "changes" | "predecessor" | "provesFacts"> = {
+    changes: [],
+    predecessor: undefined,
+    provesFacts: false,
+  };
+  const decodeElement = () => {
+    decoder.ensure(!result.provesFacts, `a change after type ${PROVE_FACTS_CHANGE}`);
+    const type = decoder.readUint8();
+    if (type === PROVE_FACTS_CHANGE) {
+      result.provesFacts = true;
+    } else if (type === PREDECESSOR_CHANGE && isPort(shard) && !result.predecessor) {
+      result.predecessor = decoder.readFixed(HASH_SIZE);
+      decoder.ensure(result.predecessor.some(Boolean), "a predecessor whose ID is zero");
+    } else {
+      decoder.ensure(shard === getRegistryName(shard), `change type ${type} outside a registry`);
+      result.changes.push(decodeChange(decoder, type));
+    }
+  };
+  decoder.readList(decodeElement, 0, MAX_LIST_LENGTH);
+  return result;
+}
+
 function decodeGenesis(decoder: Decoder): Genesis {
   const shard = decodeShardName(decoder);
-  const maxChangeCount = shard === getRegistryName(shard) ? MAX_LIST_LENGTH : 0;
   return {
     kind: "genesis",
     shard,
     nonce: decoder.readFixed(16),
     roots: decodeRoots(decoder),
     creator: decodeGrantFields(decoder),
-    changes: isPort(shard) ? [] : decoder.readList(() => decodeChange(decoder), 0, maxChangeCount),
-    predecessor: isPort(shard) ? decodePredecessor(decoder) : undefined,
+    ...decodeGenesisChanges(decoder, shard),
   };
 }
 

@@ -1,10 +1,11 @@
 import { isUtf8 } from "node:buffer";
 import { createRootFields } from "./authority.js";
-import { Decoder } from "./encoding.js";
+import { computeHash, Decoder } from "./encoding.js";
 import type { Fields } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
 import { formatOrigin, type Head, listSignerSets, parseHead } from "./head.js";
-import { applyFact } from "./key_facts.js";
+import { readInheritedState } from "./inherited_state.js";
+import { applyFact, encodeFacts } from "./key_facts.js";
 import { Frontier, verifyInclusion } from "./merkle.js";
 import { getCountry } from "./names.js";
 import type { IncludedRecord, Inherit, InheritedRecord } from "./port_entries.js";
@@ -144,10 +145,31 @@ function verifyIncludedRecord(shardId: Buffer, head: Head, record: IncludedRecor
   return entry.fields;
 }
 
+/** An import that has started and is not complete. */
+interface PartialImport {
+  grants: GrantImport;
+  checkpoint: Extract<Fields, { kind: "checkpoint" }>;
+  timestamp: bigint;
+  facts: Buffer[];
+  stateParts: Buffer[];
+  hasRecordAfterFact: boolean;
+}
+
+/** Checks that `partial` has the state of its checkpoint, and that state's facts and `epochNumber`. */
+function verifyFacts(partial: PartialImport, epochNumber: bigint): void {
+  const state = Buffer.concat(partial.stateParts);
+  ensureValid(computeHash("CL1S", state).equals(partial.checkpoint.stateHash), "the state has another hash");
+  const expected = readInheritedState(state);
+  ensureValid(
+    !partial.hasRecordAfterFact && encodeFacts(partial.facts).equals(expected.factsSection),
+    "the facts differ from the checkpoint's, or precede a record",
+  );
+  ensureValid(epochNumber === expected.epochNumber, "the end has another epoch number");
+}
+
 /** Judges the `inherit` entries of the port whose state is `state`. */
 export class InheritanceJudge {
-  private partial:
-    { grants: GrantImport; checkpoint: Extract<Fields, { kind: "checkpoint" }>; timestamp: bigint } | undefined;
+  private partial: PartialImport | undefined;
 
   constructor(
     private readonly state: State,
@@ -165,12 +187,21 @@ export class InheritanceJudge {
     const { inheritance } = this.state;
     ensureValid(inheritance?.openedAt === 0n, "the shard is not a pending port");
     const partial = this.partial?.checkpoint.stateHash.equals(inherit.stateHash) ? this.partial : undefined;
+    // A pending port accepts no backfill, so only a genesis with `provesFacts` can have recorded the final one.
+    const provesFacts = this.state.charges !== undefined;
     if (inherit.part === "start") {
-      ensureValid(!partial, "the import has already started");
+      ensureValid(!partial || provesFacts, "the import has already started");
       const { predecessor } = inheritance;
       const checkpoint = this.verifyStart(inherit, predecessor);
       const grants = new GrantImport(createInitialState(predecessor), predecessor, this.applyAction);
-      this.partial = { grants, checkpoint, timestamp: inherit.checkpoint.timestamp };
+      this.partial = {
+        grants,
+        checkpoint,
+        timestamp: inherit.checkpoint.timestamp,
+        facts: [],
+        stateParts: [],
+        hasRecordAfterFact: false,
+      };
       inheritance.splitPosition = inherit.split.position;
       inheritance.checkpointPosition = inherit.checkpoint.position;
       inheritance.entries = [];
@@ -182,9 +213,14 @@ export class InheritanceJudge {
     );
     if (inherit.part === "record") {
       partial.grants.applyRecord(inherit.record, position);
+      partial.hasRecordAfterFact ||= partial.facts.length > 0;
     } else if (inherit.part === "fact") {
       partial.grants.applyFact(inherit.fact);
+      partial.facts.push(inherit.fact);
+    } else if (inherit.part === "state") {
+      partial.stateParts.push(inherit.state);
     } else {
+      if (provesFacts || partial.stateParts.length > 0) verifyFacts(partial, inherit.epochNumber);
       const { size, root } = partial.grants.buildOriginalTree();
       ensureValid(inherit.splitPosition === inheritance.splitPosition, "the end has another split position");
       ensureValid(

@@ -73,6 +73,7 @@ export function applyFact(state: State, decoder: Decoder, mapPosition = (positio
     const replacedKeyCount = Number(decoder.readVarint());
     const formerKeys = decoder.readList(() => decoder.readFixed(KEY_SIZE), 1, grant?.rotations.length ?? 0);
     decoder.ensure(grant?.position !== 0n && replacedKeyCount <= formerKeys.length, "invalid former keys");
+    decoder.ensure(grant?.formerKeys.length === 0, "the grant already has former keys");
     decoder.ensureEnd();
     if (grant) Object.assign(grant, { formerKeys, replacedKeyCount });
   } else if (type === FactType.revocation) {
@@ -113,12 +114,14 @@ export function applyFact(state: State, decoder: Decoder, mapPosition = (positio
   }
 }
 
+/** Returns the content of `keyFactsSection` for `facts`. */
+export function encodeFacts(facts: Buffer[]): Buffer {
+  return facts.length === 0 ? Buffer.alloc(0) : encodeList(facts.map((fact) => encodeBytes(fact)));
+}
+
 /** The section of the former and the revoked keys. */
 export const keyFactsSection: StateSection = {
-  encode(state) {
-    const facts = listFacts(state);
-    return facts.length === 0 ? Buffer.alloc(0) : encodeList(facts.map((fact) => encodeBytes(fact)));
-  },
+  encode: (state) => encodeFacts(listFacts(state)),
   decode(state, decoder) {
     for (const fact of decoder.readList(() => decoder.readBytes()))
       applyFact(state, new Decoder(fact, "invalid_state"));

@@ -34,6 +34,7 @@ export type Inherit = { kind: "inherit"; stateHash: Buffer; index: bigint } & (
   | { part: "start"; head: Buffer; split: IncludedRecord; checkpoint: IncludedRecord }
   | { part: "record"; record: InheritedRecord }
   | { part: "fact"; fact: Buffer }
+  | { part: "state"; state: Buffer }
   | { part: "end"; splitPosition: bigint; epochNumber: bigint }
 );
 
@@ -42,17 +43,6 @@ export function decodeSplit(decoder: Decoder): Split {
   const port = decodeShardName(decoder);
   decoder.ensure(isPort(port), `split of ${port}`);
   return { kind: "split", port, portId: decoder.readFixed(HASH_SIZE) };
-}
-
-/** Decodes the changes of a port's genesis, and returns the shard ID of its predecessor if it has one. */
-export function decodePredecessor(decoder: Decoder): Buffer | undefined {
-  const decodeChange = () => {
-    decoder.ensure(decoder.readUint8() === 14, "a change other than the predecessor");
-    const shardId = decoder.readFixed(HASH_SIZE);
-    decoder.ensure(shardId.some(Boolean), "a predecessor whose ID is zero");
-    return shardId;
-  };
-  return decoder.readList(decodeChange, 0, 1)[0];
 }
 
 function decodeRecord(decoder: Decoder): LogRecord {
@@ -90,7 +80,7 @@ export function decodeInherit(decoder: Decoder, decodeEntry: (data: Buffer) => E
   const common = { kind: "inherit" as const, stateHash: decoder.readFixed(HASH_SIZE), index: decoder.readVarint() };
   const part = decoder.readUint8();
   decoder.ensure(
-    part >= 1 && part <= 4 && (part === 1) === (common.index === 0n),
+    part >= 1 && part <= 5 && (part === 1) === (common.index === 0n),
     `part ${part} with index ${common.index}`,
   );
   switch (part) {
@@ -106,6 +96,8 @@ export function decodeInherit(decoder: Decoder, decodeEntry: (data: Buffer) => E
       return { ...common, part: "record", record: decodeInheritedRecord(decoder, decodeEntry) };
     case 3:
       return { ...common, part: "fact", fact: decoder.readBytes(1) };
+    case 5:
+      return { ...common, part: "state", state: decoder.readBytes(1) };
     default:
       return { ...common, part: "end", splitPosition: decoder.readVarint(), epochNumber: decoder.readVarint() };
   }

@@ -228,6 +228,7 @@ export class Verifier {
     state.shardName = genesis.shard;
     state.grants.set(0n, createGrant(createRootFields(genesis.roots), 0n, 0n));
     state.grants.set(1n, createGrant(genesis.creator, 1n, 0n));
+    if (genesis.provesFacts) Object.assign(state, { isTrackingKeys: true, charges: new Map() });
     if (genesis.predecessor && this.isSparse) {
       state.grants.clear();
       this.sparseImport = new GrantImport(state, genesis.predecessor, Verifier.applyInheritedAction);

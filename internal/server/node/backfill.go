@@ -13,14 +13,26 @@ import (
 
 // buildBackfill implements shard.Environment.BuildBackfill. Former keys come first, since they need no other shard.
 func (n *Node) buildBackfill(ctx context.Context, shard entry.ShardName) ([][]byte, error) {
-	state, history, err := n.fetchKeyHistory(ctx, shard)
+	logClient, err := n.getLogClient()
+	if err != nil {
+		return nil, err
+	}
+	state, err := logClient.GetConfirmedVerifier(ctx, shard)
 	switch {
 	case err != nil:
 		return nil, err
 	case state.GetRevocations().HasUntrackedRotations():
-		return history.BuildFormerKeys(state)
 	case state.GetRevocations().HasFinalBackfill():
 		return nil, nil
+	case shard.IsRegistry() || !n.env.GetRegistry().IsUpgraded():
+		// The shard has no flattened copy, so its history need not be readable.
+		return [][]byte{keyhistory.EncodeBackfill()}, nil
+	}
+	history, err := fetchGrantHistory(ctx, logClient, state)
+	if err != nil {
+		return nil, err
+	} else if state.GetRevocations().HasUntrackedRotations() {
+		return history.BuildFormerKeys(state)
 	}
 	var originals []keyhistory.Original
 	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) {
@@ -72,14 +84,20 @@ func (n *Node) fetchKeyHistory(ctx context.Context, shard entry.ShardName) (*ver
 	if err != nil {
 		return nil, nil, err
 	}
+	history, err := fetchGrantHistory(ctx, logClient, state)
+	return state, history, err
+}
+
+// fetchGrantHistory returns the grants of the shard with state, up to its position.
+func fetchGrantHistory(ctx context.Context, logClient *client.Client, state *verifier.Verifier) (keyhistory.History, error) {
 	history := keyhistory.History{}
 	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate} {
-		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: state.GetPosition()}) {
+		for record, err := range logClient.FindRecords(ctx, state.GetShardName(), client.Query{Kind: kind, To: state.GetPosition()}) {
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			history.AddRecord(record.Position, record.Timestamp, record.Entry)
 		}
 	}
-	return state, history, nil
+	return history, nil
 }

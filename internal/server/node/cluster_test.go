@@ -120,7 +120,7 @@ func startCluster(t *testing.T, nodeCount int, configure func(*Config)) *cluster
 
 func (c *cluster) buildGenesis(name entry.ShardName, changes []entry.Change) []byte {
 	genesis, shardID, err := entry.BuildGenesis(entry.Genesis{
-		Name: name, Roots: c.roots, Changes: changes, Creator: entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8},
+		Name: name, Roots: c.roots, Changes: changes, Creator: entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8}, ProvesFacts: true,
 	}, c.admin)
 	testutil.RequireNoError(c.t, err)
 	c.writers[name] = &testWriter{cluster: c, shard: name, shardID: shardID, signer: c.admin, grant: entry.GenesisPosition}

@@ -25,7 +25,7 @@ func (n *Node) fetchInheritance(ctx context.Context, port registry.ShardDefiniti
 	if err != nil {
 		return source, err
 	}
-	return fetchInheritanceAfter(ctx, logClient, countryShard, splitPosition, knownState)
+	return fetchInheritanceAfter(ctx, logClient, port, splitPosition, knownState)
 }
 
 // previewInheritance applies to the pending port's state what it will inherit, if its country's shard has the split already.
@@ -40,14 +40,14 @@ func (n *Node) previewInheritance(ctx context.Context, port registry.ShardDefini
 	if err != nil || splitPosition == 0 {
 		return err
 	}
-	source, err := fetchInheritanceAfter(ctx, logClient, countryShard, splitPosition, nil)
+	source, err := fetchInheritanceAfter(ctx, logClient, port, splitPosition, nil)
 	if err != nil {
 		return err
 	}
 	entries, err := verifier.BuildInheritance(source)
 	timestamp := max(state.GetTimestamp(), time.Now().UnixMicro())
-	for _, prepared := range verifier.Prepare(port.ID, entries) {
-		// As in the import, the entries that state has already are refused.
+	for _, prepared := range verifier.Prepare(port.ID, entries[state.CountImported(entries):]) {
+		// A port that is open already refuses them.
 		if resolved, refusal := state.ResolveInherit(&prepared, timestamp); refusal == nil {
 			state.Apply(resolved, timestamp)
 		}
@@ -55,7 +55,8 @@ func (n *Node) previewInheritance(ctx context.Context, port registry.ShardDefini
 	return err
 }
 
-func fetchInheritanceAfter(ctx context.Context, logClient *client.Client, countryShard entry.ShardName, splitPosition uint64, knownState []byte) (source verifier.InheritanceSource, _ error) {
+func fetchInheritanceAfter(ctx context.Context, logClient *client.Client, port registry.ShardDefinition, splitPosition uint64, knownState []byte) (source verifier.InheritanceSource, _ error) {
+	countryShard := entry.ShardName(port.Name.GetCountry())
 	checkpoint, err := fetchNextCheckpoint(ctx, logClient, countryShard, splitPosition)
 	if err != nil {
 		return source, err
@@ -70,6 +71,7 @@ func fetchInheritanceAfter(ctx context.Context, logClient *client.Client, countr
 	if source, err = fetchSplitProofs(ctx, logClient, countryShard, splitPosition, checkpoint); err != nil {
 		return source, err
 	}
+	source.ProvesFacts = port.ProvesFacts
 	for record, err := range logClient.StreamRecords(ctx, countryShard, positions) {
 		if err != nil {
 			return source, err

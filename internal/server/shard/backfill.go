@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
@@ -17,13 +18,18 @@ const (
 	maxBackfillRetryDelay = 5 * time.Second
 )
 
-// updateBackfillStatus updates lacksBackfill. It requires verifierMutex.
+// updateBackfillStatus updates lacksBackfill and lacksFinalBackfill. It requires verifierMutex.
 func (s *Runner) updateBackfillStatus() {
-	s.lacksBackfill.Store(revocations.NeedsBackfill(s.applier.GetVerifier()))
+	state := s.applier.GetVerifier()
+	s.lacksBackfill.Store(revocations.NeedsBackfill(state))
+	s.lacksFinalBackfill.Store(state.GetPosition() != 0 && !state.GetInheritance().IsPending && !state.GetRevocations().HasFinalBackfill())
 }
 
 func (s *Runner) isBackfillPending() bool {
-	return s.lacksBackfill.Load() && s.env.GetRegistry().IsUpgraded()
+	if state := s.env.GetRegistry(); state.GetFeatureLevel() < entry.FeatureLevelProvedFacts {
+		return s.lacksBackfill.Load() && state.IsUpgraded()
+	}
+	return s.lacksBackfill.Load() || s.lacksFinalBackfill.Load()
 }
 
 func (s *Runner) appendBackfillProblem(problems []*api.Problem) []*api.Problem {
@@ -32,7 +38,7 @@ func (s *Runner) appendBackfillProblem(problems []*api.Problem) []*api.Problem {
 	}
 	return append(problems, &api.Problem{
 		Code:    keyhistory.ProblemBackfillPending,
-		Message: fmt.Sprintf("revocations can miss the grants of %s that were rotated or flattened before `chainlog upgrade finalize`", s.name),
+		Message: fmt.Sprintf("%s lacks the backfill that follows `chainlog upgrade finalize`, so revocations can miss its grants that were rotated or flattened earlier", s.name),
 		Remedy:  "restore the majority of each shard of the country; the leader then records their keys, and otherwise logs why it cannot",
 	})
 }

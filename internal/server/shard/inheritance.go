@@ -61,10 +61,13 @@ func (s *Runner) importGrants(ctx context.Context, built *builtImport) error {
 		}
 		*built = builtImport{source.State, entries}
 	}
-	entries := built.entries
-	// The first entry restarts a partial import of another state, and is refused after one of the same.
-	if err := s.proposeDerived(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
-		return err
+	entries, importedCount := built.entries, 0
+	(*commitTarget)(s).UseVerifier(func(state *verifier.Verifier) { importedCount = state.CountImported(entries) })
+	if importedCount == 0 {
+		// The first entry discards a partial import. A port that does not prove its facts refuses it after one of the same state.
+		if err := s.proposeDerived(ctx, entries[:1]); err != nil && entry.GetCode(err) != entry.CodeInvalidInheritance {
+			return err
+		}
 	}
 	(*commitTarget)(s).UseVerifier(func(state *verifier.Verifier) {
 		entries = entries[min(state.GetInheritance().NextIndex, len(entries)):]

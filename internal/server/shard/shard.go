@@ -152,6 +152,8 @@ type Runner struct {
 	isPending atomic.Bool
 	// lacksBackfill is revocations.NeedsBackfill of the applied state.
 	lacksBackfill atomic.Bool
+	// lacksFinalBackfill is true while the applied state accepts issuer keys, which no verdict proves.
+	lacksFinalBackfill atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool
 	// ownerEpoch is the argument of the last SetOwnerEpoch.

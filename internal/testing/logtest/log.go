@@ -32,6 +32,8 @@ type Log struct {
 	records  []entry.Record
 	verdicts []verifier.Verdict
 	tree     proof.Tree
+	// provesFacts is that of the genesis.
+	provesFacts bool
 }
 
 func newLog(country *Country, name entry.ShardName, changes []entry.Change) *Log {
@@ -41,10 +43,11 @@ func newLog(country *Country, name entry.ShardName, changes []entry.Change) *Log
 
 func newLogFromGenesis(country *Country, fields entry.Genesis) *Log {
 	country.t.Helper()
-	fields.Nonce, fields.Roots = [16]byte{1}, country.Roots
+	fields.Nonce, fields.Roots, fields.ProvesFacts = [16]byte{1}, country.Roots, country.ProvesFacts
 	fields.Creator = entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8}
 	genesis, shardID, err := entry.BuildGenesis(fields, country.AdminSigner)
 	log := newEmptyLog(country, fields.Name, getValue(country.t, shardID, err))
+	log.provesFacts = fields.ProvesFacts
 	log.requireAccepted(log.AppendData(genesis))
 	return log
 }

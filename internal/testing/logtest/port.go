@@ -21,7 +21,9 @@ func (l *Log) AppendSplit(port *Log) verifier.InheritanceSource {
 		signer = l.Root
 	}
 	position := signer.Append(entry.Entry{Kind: entry.KindSplit, Split: &entry.Split{Port: port.Name, PortID: port.ID}})
-	return l.GetInheritanceSource(position, l.AppendCheckpoint())
+	source := l.GetInheritanceSource(position, l.AppendCheckpoint())
+	source.ProvesFacts = port.provesFacts
+	return source
 }
 
 // GetInheritanceSource returns the source for the split and the checkpoint at the given positions.

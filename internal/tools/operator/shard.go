@@ -269,6 +269,9 @@ func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName, prede
 		return nil, err
 	}
 	root, _ := state.GetGrant(entry.RootGrant)
-	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: name, Roots: root.Roots, Creator: creator, Predecessor: predecessor}, o.Client.GetSigner())
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{
+		Name: name, Roots: root.Roots, Creator: creator, Predecessor: predecessor,
+		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts,
+	}, o.Client.GetSigner())
 	return genesis, err
 }

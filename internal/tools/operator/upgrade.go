@@ -21,7 +21,10 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 		"nodes refuse a rotation back to a former key, which could reorder a writer's entries",
 		"nodes refuse an event key that is not canonical, and a lookup that may miss a stored spelling",
 	},
-	entry.FeatureLevelPrunedCreator: {"a port opens after grant 1 of its country's shard has ended"},
+	entry.FeatureLevelPrunedCreator: {
+		"a port opens after grant 1 of its country's shard has ended",
+		"a faulty leader can neither omit a revocation from a new port nor end a grant by a backfill entry",
+	},
 }
 
 // UpgradeStatus is a country's feature level, and what its nodes and clients support.

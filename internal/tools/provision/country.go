@@ -123,7 +123,9 @@ func isMissing(path string) bool {
 // buildRegistryGenesis returns the signed genesis, which the registry's own rules have accepted.
 func (country *Country) buildRegistryGenesis(options CountryOptions, shards []entry.ShardName, ca *CA, administrator *entry.Signer) ([]byte, error) {
 	var changes []entry.Change
-	if level := cmp.Or(options.FeatureLevel, entry.LatestFeatureLevel); level != entry.FeatureLevelInitial {
+	level := cmp.Or(options.FeatureLevel, entry.LatestFeatureLevel)
+	provesFacts := level >= entry.FeatureLevelProvedFacts
+	if level != entry.FeatureLevelInitial {
 		changes = append(changes, entry.SetFeatureLevel{Level: level})
 	}
 	changes = append(changes, entry.AddCA{Certificate: ca.Certificate.Raw})
@@ -145,13 +147,13 @@ func (country *Country) buildRegistryGenesis(options CountryOptions, shards []en
 		if members, err = placer.Place(nil, replicaCount); err != nil {
 			return nil, err
 		}
-		genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: shard, Roots: options.Roots, Creator: administratorGrant}, administrator)
+		genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: shard, Roots: options.Roots, Creator: administratorGrant, ProvesFacts: provesFacts}, administrator)
 		if err != nil {
 			return nil, err
 		}
 		changes = append(changes, entry.CreateShard{Genesis: genesis, Nodes: ListNodeNumbers(members)})
 	}
-	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: registryName, Roots: options.Roots, Creator: administratorGrant, Changes: changes}, administrator)
+	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: registryName, Roots: options.Roots, Creator: administratorGrant, Changes: changes, ProvesFacts: provesFacts}, administrator)
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,7 @@ func (t *grantTable) addGrant(position uint64, fields spec.Grant, parent *grant)
 
 func (t *grantTable) applyGenesis(e *spec.Entry, position uint64) {
 	t.rootThreshold, t.rootKeys, t.isPending = e.RootThreshold, e.RootKeys, e.HasPredecessor
+	t.isTrackingKeys = e.ProvesFacts && position == 1 // An inherited genesis creates only grants.
 	t.addGrant(position, e.NewGrant, t.grants[0])
 }
 

@@ -91,9 +91,9 @@ type Entry struct {
 	// RootThreshold and RootKeys belong to a genesis, or to a rotation of grant 0.
 	RootThreshold int
 	RootKeys      []PublicKey
-	// HasPredecessor belongs to a genesis.
-	HasPredecessor bool
-	Inherit        *Inherit
+	// HasPredecessor and ProvesFacts belong to a genesis.
+	HasPredecessor, ProvesFacts bool
+	Inherit                     *Inherit
 
 	Digest        Hash
 	Signatures    []Signature

@@ -6,6 +6,7 @@ const (
 	PartRecord
 	PartFact
 	PartEnd
+	PartState
 )
 
 // The types of fact that the checker models.
@@ -27,12 +28,19 @@ type Inherit struct {
 	FormerKeys []PublicKey
 }
 
-// readPredecessor reads the changes of a genesis. Outside a registry, only a port's has one.
+// readPredecessor reads the changes of a genesis. Outside a registry, they name a predecessor or require proved facts.
 func (e *Entry) readPredecessor(r *reader) {
-	const changeType = 14
-	count := r.readCount()
-	if e.HasPredecessor = count == 1; count > 1 || e.HasPredecessor && r.readFixed(1 + 32)[0] != changeType {
-		r.isMalformed = true
+	const predecessorType, provedFactsType = 14, 17
+	for index := range r.readCount() {
+		switch changeType := r.readByte(); {
+		case changeType == predecessorType && index == 0:
+			r.readFixed(32)
+			e.HasPredecessor = true
+		case changeType == provedFactsType && !e.ProvesFacts:
+			e.ProvesFacts = true
+		default:
+			r.isMalformed = true
+		}
 	}
 }
 
@@ -62,6 +70,8 @@ func readInherit(r *reader) *Inherit {
 		record.Grant, record.TargetGrant = r.readVarint(), r.readVarint()
 	case PartFact:
 		inherit.readFact(&reader{data: r.readBytes()})
+	case PartState:
+		r.readBytes()
 	case PartEnd:
 		r.readVarint() // split position
 		r.readVarint() // epoch number
