@@ -133,8 +133,8 @@ func (v *Verifier) judgeImportEnd(end *entry.InheritEnd, position uint64) (apply
 	if end.SplitPosition != v.inheritance.SplitPosition {
 		return nil, newInheritanceError("import ends with split position %d, expected %d", end.SplitPosition, v.inheritance.SplitPosition)
 	}
-	if v.provesFacts() || len(v.partialImport.state) != 0 {
-		if err := v.partialImport.checkFacts(end.EpochNumber); err != nil {
+	if v.needsFactProof() {
+		if err := v.partialImport.checkFacts(v.partialImport.state, end.EpochNumber); err != nil {
 			return nil, err
 		}
 	}

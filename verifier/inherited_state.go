@@ -14,12 +14,38 @@ const maxStatePartBytes = 16 << 10
 // backfill entry, so only its genesis can have recorded the final one.
 func (v *Verifier) provesFacts() bool { return v.authority.HasFinalBackfill() }
 
-// checkFacts checks that the import has the state of its checkpoint, and that state's facts and epochNumber.
-func (p *partialImport) checkFacts(epochNumber uint64) *entry.Error {
-	if entry.ComputeStateHash(p.state) != p.checkpoint.StateHash {
-		return newInheritanceError("the %d inherited bytes of state do not have the checkpoint's state hash %s", len(p.state), p.checkpoint.StateHash)
+// needsFactProof reports whether the verdict on the end of the partial import includes checkFacts.
+func (v *Verifier) needsFactProof() bool { return v.provesFacts() || len(v.partialImport.state) != 0 }
+
+// UnprovedImport is an import whose verdicts do not prove its facts.
+type UnprovedImport struct {
+	Predecessor        entry.ShardName
+	CheckpointPosition uint64
+	StateHash          entry.Hash
+
+	partial     *partialImport
+	epochNumber uint64
+}
+
+// GetUnprovedImport returns the import that end would complete, or nil if there is none or its verdict proves the facts.
+func (v *Verifier) GetUnprovedImport(end *entry.InheritEnd) *UnprovedImport {
+	if v.partialImport == nil || v.needsFactProof() {
+		return nil
 	}
-	sections, expectedEpochNumber, err := readInheritedState(p.state)
+	return &UnprovedImport{entry.ShardName(v.name.GetCountry()), v.inheritance.CheckpointPosition, v.partialImport.checkpoint.StateHash, v.partialImport, end.EpochNumber}
+}
+
+// CheckFacts checks the import against state, the predecessor's encoded state with StateHash.
+func (i *UnprovedImport) CheckFacts(state []byte) *entry.Error {
+	return i.partial.checkFacts(state, i.epochNumber)
+}
+
+// checkFacts checks that state is that of the import's checkpoint, and has its facts and epochNumber.
+func (p *partialImport) checkFacts(state []byte, epochNumber uint64) *entry.Error {
+	if entry.ComputeStateHash(state) != p.checkpoint.StateHash {
+		return newInheritanceError("the %d inherited bytes of state do not have the checkpoint's state hash %s", len(state), p.checkpoint.StateHash)
+	}
+	sections, expectedEpochNumber, err := readInheritedState(state)
 	switch {
 	case err != nil:
 		return newInheritanceError("inherited state does not decode: %v", err)

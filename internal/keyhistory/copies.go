@@ -14,10 +14,7 @@ func (h History) matchCopies(state *verifier.Verifier, originals []Original) ite
 	for _, original := range originals {
 		bySubject[original.Subject] = append(bySubject[original.Subject], original)
 	}
-	issuingShard := state.GetShardName()
-	if state.GetInheritance().Predecessor != (entry.Hash{}) {
-		issuingShard = entry.ShardName(issuingShard.GetCountry())
-	}
+	issuingShard := GetIssuingShard(state)
 	return func(yield func(*verifier.Grant, []Original) bool) {
 		for _, grant := range state.ListGrants() {
 			copied := h[grant.Position]

@@ -82,8 +82,20 @@ func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool
 // MatchesCopy reports whether copied, which an operator issued in shard at issuedAt, is a flattened copy of o. No entry
 // links the two, so it compares their holders and expiries.
 func (o Original) MatchesCopy(shard entry.ShardName, copied *entry.Grant, issuedAt int64) bool {
-	return o.shard != shard && o.issuedAt <= issuedAt && o.Subject == copied.Subject && slices.Contains(o.keys, copied.PublicKey) &&
-		o.ExpiresAt == copied.ExpiresAt && o.Permissions.Contains(copied.Permissions)
+	return o.shard != shard && o.matchesCopy(copied, issuedAt)
+}
+
+func (g *Grant) matchesCopy(copied *entry.Grant, issuedAt int64) bool {
+	return g.issuedAt <= issuedAt && g.Subject == copied.Subject && slices.Contains(g.keys, copied.PublicKey) &&
+		g.ExpiresAt == copied.ExpiresAt && g.Permissions.Contains(copied.Permissions)
+}
+
+// GetIssuingShard returns the shard in which an operator can have issued the flattened copies of state.
+func GetIssuingShard(state *verifier.Verifier) entry.ShardName {
+	if state.GetInheritance().Predecessor != (entry.Hash{}) {
+		return entry.ShardName(state.GetShardName().GetCountry())
+	}
+	return state.GetShardName()
 }
 
 // ListSourceShards returns the shards that can have the original of a flattened copy.

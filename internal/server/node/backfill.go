@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
+	"github.com/ridgeway-exchange/chainlog/internal/pagesource"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -28,7 +28,7 @@ func (n *Node) buildBackfill(ctx context.Context, shard entry.ShardName) ([][]by
 		// The shard has no flattened copy, so its history need not be readable.
 		return [][]byte{keyhistory.EncodeBackfill()}, nil
 	}
-	history, err := fetchGrantHistory(ctx, logClient, state)
+	history, err := pagesource.FetchKeyHistory(ctx, logClient, shard, state.GetPosition())
 	if err != nil {
 		return nil, err
 	} else if state.GetRevocations().HasUntrackedRotations() {
@@ -84,20 +84,6 @@ func (n *Node) fetchKeyHistory(ctx context.Context, shard entry.ShardName) (*ver
 	if err != nil {
 		return nil, nil, err
 	}
-	history, err := fetchGrantHistory(ctx, logClient, state)
+	history, err := pagesource.FetchKeyHistory(ctx, logClient, shard, state.GetPosition())
 	return state, history, err
-}
-
-// fetchGrantHistory returns the grants of the shard with state, up to its position.
-func fetchGrantHistory(ctx context.Context, logClient *client.Client, state *verifier.Verifier) (keyhistory.History, error) {
-	history := keyhistory.History{}
-	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate} {
-		for record, err := range logClient.FindRecords(ctx, state.GetShardName(), client.Query{Kind: kind, To: state.GetPosition()}) {
-			if err != nil {
-				return nil, err
-			}
-			history.AddRecord(record.Position, record.Timestamp, record.Entry)
-		}
-	}
-	return history, nil
 }

@@ -63,6 +63,10 @@ func (r *Replica) receiveBundle(from NodeID, d *decoder) error {
 		r.deliverHeld()
 		return nil
 	}
+	if err := r.checkForwardedHeads(received); err != nil {
+		r.refuseBundle(queuedBundle{bundle: received, number: header.number}, false)
+		return err
+	}
 	if received.recipients = recipients; len(recipients) > 0 {
 		received.hash = sha256.Sum256(received.data)
 	}

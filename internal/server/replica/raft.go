@@ -131,6 +131,9 @@ func (r *Replica) receiveLeaderMessage(m *raftpb.Message) error {
 		if r.snapshot != nil || len(m.GetEntries()) > 0 && r.log.countBytes(r.pipeline.storedIndex, r.state.commit) > maxUnstoredBytes {
 			return nil
 		}
+		if err := r.checkAppendedHeads(m.GetEntries()); err != nil {
+			return err
+		}
 	}
 	r.step(m)
 	return nil

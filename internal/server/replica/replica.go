@@ -31,6 +31,8 @@ type Config struct {
 	Placement Placement
 	Monitor   *Monitor
 	Clock     Clock
+	// ImportGuard is nil unless the shard is a port that inherits.
+	ImportGuard ImportGuard
 	// Seed determines Raft IDs, nonces and timeouts. It must never repeat.
 	Seed   [32]byte
 	Logger *slog.Logger

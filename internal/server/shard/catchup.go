@@ -180,5 +180,8 @@ func (s *Runner) storeFetched(verified batch.Verified) error {
 	if s.isBelowReserve() && slices.ContainsFunc(verified.GetRecords(), func(record batch.Record) bool { return !s.admitIntoReserve(len(record.Data)) }) {
 		return errNoSpaceToCatchUp
 	}
+	if err := s.checkFetchedHeads(verified.GetRecords()); err != nil {
+		return err
+	}
 	return s.storeBatch(verified)
 }

@@ -96,6 +96,26 @@ func (s *Runner) proposeDerived(ctx context.Context, encodings [][]byte) error {
 	return err
 }
 
+// IsImportPending implements replica.ImportGuard.
+func (s *Runner) IsImportPending() bool { return s.isPending.Load() }
+
+// CheckInheritedHead implements replica.ImportGuard.
+func (s *Runner) CheckInheritedHead(start *entry.InheritStart) error {
+	return verifier.VerifyInheritedHead(s.env.GetRegistry(), start)
+}
+
+// checkFetchedHeads is CheckInheritedHead for the records of a catch-up, whose root only the leader has stated.
+func (s *Runner) checkFetchedHeads(records []verifier.Record) error {
+	for i := range records {
+		if inherit := records[i].Entry.Inherit; inherit != nil && inherit.Start != nil {
+			if err := s.CheckInheritedHead(inherit.Start); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // checkOpen fails with entry.CodePortPending until this replica has applied the end of the import.
 func (s *Runner) checkOpen() error {
 	if !s.isPending.Load() {

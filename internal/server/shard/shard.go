@@ -233,6 +233,9 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(), GetSalvagedPosition: s.store.GetSalvagedPosition,
 		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew && s.store.GetSalvagedPosition() == 0,
 	}
+	if s.inherits {
+		config.ImportGuard = s
+	}
 	rand.Read(config.Seed[:])
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)
 	config.HasLostWrites = s.log.HasLostWrites()

@@ -25,6 +25,8 @@ const (
 type rangeTask struct {
 	*auditor
 	first, last uint64
+	// firstPosition is that of the whole audit.
+	firstPosition uint64
 	// isContinuation is set if the task starts from the previous range's verifier, and not from the
 	// source's state for a checkpoint at first.
 	isContinuation bool
@@ -45,7 +47,7 @@ type rangeTask struct {
 func (a *auditor) startRange(ctx context.Context, first, last uint64, state *verifier.Verifier) *rangeTask {
 	ctx, cancel := context.WithCancel(ctx)
 	task := &rangeTask{
-		auditor: a, first: first, last: last, isContinuation: state != nil, cancel: cancel,
+		auditor: a, first: first, last: last, firstPosition: a.report.FirstPosition, isContinuation: state != nil, cancel: cancel,
 		loaded: make(chan struct{}), matches: make(chan Match, matchQueueLength), state: state,
 	}
 	go func() {
@@ -72,6 +74,7 @@ func (t *rangeTask) verifyRange(ctx context.Context) {
 	writes.SetLimit(maxPageWrites)
 	defer func() { t.err = cmp.Or(writes.Wait(), ctx.Err()) }()
 	judge := &rangeJudge{rangeTask: t, canceled: ctx.Done(), matcher: newMatcher(t.options.Filter, t.shardID)}
+	defer func() { t.runFactChecks(ctx, judge.factChecks) }()
 	reader := batch.Reader{ShardID: t.shardID, Source: t.source.ReadPage, Checks: batch.Checks{CheckStubs: t.checkStubs, Diagnose: judge.diagnosePage}}
 	// One request at a time would leave a core idle while a replica reads the object store.
 	if cluster, isCluster := t.source.(*ClusterSource); isCluster {
@@ -139,6 +142,8 @@ type rangeJudge struct {
 	pageHeads []proof.Head
 	// registry is nil until a page has an inherit entry.
 	registry *verifier.Registry
+	// factChecks are those of the accepted entries so far.
+	factChecks []*factCheck
 }
 
 // diagnosePage is a batch.Checks.Diagnose. It verifies the page's head, and locates a mismatch.
@@ -218,7 +223,11 @@ func (t *rangeTask) locateMismatch(ctx context.Context, page Page, records []bat
 // Apply implements batch.Judge.
 func (t *rangeJudge) Apply(prepared *verifier.Prepared, timestamp int64) verifier.Verdict {
 	isMatch := t.matcher.isMatch(&prepared.Entry, t.state)
+	check := t.planFactCheck(&prepared.Entry)
 	verdict := t.state.Apply(prepared, timestamp)
+	if check != nil && verdict.Err == nil {
+		t.factChecks = append(t.factChecks, check)
+	}
 	t.countEntry(&prepared.Entry, verdict)
 	if inherit := prepared.Entry.Inherit; inherit != nil && inherit.Start != nil && verdict.Err == nil {
 		if err := verifier.VerifyInheritedHead(t.registry, inherit.Start); err != nil {
