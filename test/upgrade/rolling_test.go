@@ -206,6 +206,11 @@ func checkRollingUpgrade(t *testing.T, commit string, level entry.FeatureLevel) 
 			t.Errorf("the status is %+v, expected the latest level", status)
 		}
 	}
+	for _, shard := range []entry.ShardName{"nl", "nl/rtm", "nl/_registry"} {
+		if !testutil.Must(cluster.Client.GetVerifier(harness.NewContext(t), shard)).GetRevocations().HasFinalBackfill() {
+			t.Errorf("%s still accepts unsigned issuer keys after finalize", shard)
+		}
+	}
 	for _, arguments := range [][]string{{"append", "nl/rtm"}, {"read", "nl/rtm"}, {"audit", "nl"}} {
 		command := exec.CommandContext(t.Context(), previous, append(arguments, "--json", "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String())...)
 		command.Stdin = strings.NewReader(harness.FormatEvents("port", 1))
@@ -235,5 +240,8 @@ func checkRollingUpgrade(t *testing.T, commit string, level entry.FeatureLevel) 
 	cluster.MustRun("", "get", "nl/rtm", "port-1")
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	cluster.MustRun(harness.FormatEvents("later", 1), "append", "nl/ams")
+	if records := cluster.MustRun("", "read", "nl/ams").Stdout; !strings.Contains(records, `"proves_facts":true`) {
+		t.Errorf("the genesis of the new port does not require proved facts: %s", records)
+	}
 	cluster.MustRun("", "audit", "nl/*")
 }
