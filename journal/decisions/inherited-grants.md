@@ -22,7 +22,7 @@ children and outlived the broker's revocation. A port needs the tree itself, and
   shard moves before the split. By verdicts alone, a malicious majority of the port could omit a revocation or a rotation, and so revive a retired key.
   Consumers and audits therefore check the head against the registry. A proof file, or a view that starts after the import, takes the port's checkpoint as the evidence
   that nothing was omitted, as it does for the port's own revocations.
-- **Facts have no proof.** None creates a grant, and a majority can already refuse any entry or withhold a revocation.
+- **Facts had no proof** before feature level 3, since none creates a grant. But one leader sufficed to omit one: [fixed since](../bugs/unsigned-facts-have-no-proof.md).
 
 `TestPortInheritsExactlyTheCountrysLiveAuthority` compares random countries with their ports, restoring the state before every entry.
 `TestAlteredImportLeavesThePortPending` has 17 alterations, which the TypeScript verifier gets as vectors.
