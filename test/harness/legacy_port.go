@@ -15,7 +15,8 @@ func (c *Cluster) CreatePortWithoutSplit(creator *client.Client, port entry.Shar
 	root, _ := state.GetGrant(entry.RootGrant)
 	genesis, _, err := entry.BuildGenesis(entry.Genesis{
 		Name: port, Roots: root.Roots, Creator: state.ListGrantsOf(signer.GetPublicKey())[0].Grant,
-		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts, // or else the nodes append a backfill
+		// Only in an upgraded country can such a port have flattened copies, and so need a backfill entry.
+		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts && !state.GetRegistry().IsUpgraded(),
 	}, signer)
 	testutil.RequireNoError(c.t, err)
 	registry, _ := state.GetRegistry().GetShard(registryName)
