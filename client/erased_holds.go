@@ -191,9 +191,9 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 		position     uint64
 		queriedShard entry.ShardName
 	}
-	// isUnreleased caches the results of isOpenInQuery, since the contents of a container share its holds.
+	// isUnreleased caches the results of isOpen, since the contents of a container share its holds.
 	isUnreleased, isCompared := map[resolution]bool{}, map[string]bool{}
-	isOpenInQuery := func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
+	isOpen := func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
 		id := resolution{change.Owner, change.Hold.Name, change.Hold.Position, queriedShard}
 		if _, isResolved := isUnreleased[id]; !isResolved && change.Hold.Key != "" {
 			bounds := map[entry.ShardName]Query{}
@@ -206,9 +206,6 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 			isUnreleased[id] = hasNoRelease || err != nil
 		}
 		return change.Hold.Key == "" || isUnreleased[id]
-	}
-	isOpen := func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
-		return slices.ContainsFunc(h.listReleaseQueries(queriedShard), func(shard entry.ShardName) bool { return isOpenInQuery(change, shard) })
 	}
 	for _, target := range targets {
 		row := h.getRow(target)
@@ -232,16 +229,6 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 		}
 	}
 	return holds
-}
-
-// listReleaseQueries returns the shards whose queries must all have the release of a hold that a query of queriedShard shows.
-// A country's shard gets no release once its ports are open, so those stand for it if the erasure names them all.
-func (h *holdCheck) listReleaseQueries(queriedShard entry.ShardName) []entry.ShardName {
-	ports := slices.DeleteFunc(slices.Sorted(maps.Keys(h.predecessors)), func(port entry.ShardName) bool { return h.predecessors[port] != queriedShard })
-	if len(ports) == 0 || slices.ContainsFunc(ports, func(port entry.ShardName) bool { return !slices.Contains(h.namedShards, port) }) {
-		return []entry.ShardName{queriedShard}
-	}
-	return ports
 }
 
 // cancelTarget removes target from the erasure. h may be nil.

@@ -87,7 +87,7 @@ func (s *holdScenario) drawEvents() []entry.Event {
 		if s.random.IntN(3) == 0 {
 			members = strings.Replace(members, "gate=1", chooseElement(s.random, "gate=2", "gate=3"), 1)
 		}
-		members += chooseElement(s.random, "", `,"errorDeclaration":{}`)
+		members += chooseElement(s.random, "", declaration)
 	default:
 		eventType := chooseElement(s.random, holdTypes[0], holdTypes[0], holdTypes[1], "customs_release.vet", "scanned")
 		key := chooseElement(s.random, s.keys[0], chooseElement(s.random, s.keys...))
@@ -131,8 +131,7 @@ func (s *holdScenario) drawRequest(shards []entry.ShardName) (request client.Era
 }
 
 // listHolds returns the type of each hold that get shows for a key in a shard, by a description of the three.
-// If namedShards has all shards, the ports' releases also count for the country's shard.
-func (s *holdScenario) listHolds(v *view.View, shards, namedShards []entry.ShardName) map[string]string {
+func (s *holdScenario) listHolds(v *view.View, shards []entry.ShardName) map[string]string {
 	ctx, holds := s.t.Context(), map[string]string{}
 	bounds := map[entry.ShardName]client.Query{}
 	for _, shard := range shards {
@@ -146,9 +145,6 @@ func (s *holdScenario) listHolds(v *view.View, shards, namedShards []entry.Shard
 			for index := 0; shipment != nil && index < len(shipment.Holds); index++ {
 				// A query applies only the releases of its shard and of that shard's predecessor.
 				queried := map[entry.ShardName]client.Query{shard: bounds[shard], countryShard: bounds[countryShard]}
-				if shard == countryShard && len(namedShards) == len(shards) {
-					queried = bounds
-				}
 				hold, isOpen, err := custody.ResolveHold(ctx, v.GetClient(), queried, shipment.Holds[index])
 				if testutil.RequireNoError(s.t, err); isOpen {
 					holds[fmt.Sprintf("%s in %s has the hold at %d of %s", key, shard, hold.Position, hold.Shard)] = "customs_hold." + hold.Name
@@ -165,7 +161,7 @@ type erasureCounts map[[2]bool]int
 // eraseRandomTargets saves a random erasure, also if the check refuses it.
 func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName, counts erasureCounts) {
 	ctx, request := s.t.Context(), s.drawRequest(shards)
-	before := s.listHolds(v, shards, request.Shards)
+	before := s.listHolds(v, shards)
 	plans, refusal := v.GetClient().PlanErasureRequest(ctx, request)
 	if refusal != nil {
 		testutil.RequireCode(s.t, refusal, entry.CodeUnsafeChange)
@@ -180,7 +176,7 @@ func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName
 			}
 		}
 	}
-	after := s.listHolds(v, shards, request.Shards)
+	after := s.listHolds(v, shards)
 	for _, holds := range []map[string]string{before, after} {
 		maps.DeleteFunc(holds, func(_, eventType string) bool { return slices.Contains(request.RemovableHolds, eventType) })
 	}
@@ -250,7 +246,7 @@ func TestNoLaterHoldOfAnErasedBusyKeyReachesItsFormerContents(t *testing.T) {
 		}
 		savedCount++
 		testutil.Must(writer.Append(ctx, entry.Event{Type: laterHold, Key: []byte(key)}))
-		for description, eventType := range s.listHolds(v, shards, shards) {
+		for description, eventType := range s.listHolds(v, shards) {
 			if eventType == laterHold && !strings.HasPrefix(description, key+" ") {
 				t.Errorf("%s, which follows the erasure of %s, after\n%s", description, key, strings.Join(s.steps, "\n"))
 			}

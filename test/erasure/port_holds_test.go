@@ -12,6 +12,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
+const declaration = `,"errorDeclaration":{"declarationTime":"2026-01-02T00:00:00Z"}`
+
 // formatAggregation returns the lines of an event for parent and children. further has more members, each with a leading comma.
 func formatAggregation(action string, year int, further, parent string, children ...string) (lines string) {
 	payload := fmt.Sprintf(`{"type":"AggregationEvent","action":%q,"eventTime":"%d-01-01T00:00:00Z","parentID":%q,"childEPCs":%q%s}`, action, year, parent, children, further)
@@ -23,7 +25,6 @@ func formatAggregation(action string, year int, further, parent string, children
 
 func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testing.T) {
 	t.Parallel()
-	const declaration = `,"errorDeclaration":{}`
 	packing, hold := formatAggregation("ADD", 2001, "", "PARENT", "CHILD"), formatEvent("PARENT", "customs_hold.vet")
 	cases := map[string]struct{ countryEvents, portEvents, arguments string }{
 		"withdrawn-unpacking": {packing + formatAggregation("DELETE", 2002, "", "PARENT", "CHILD"), formatAggregation("DELETE", 2002, declaration, "PARENT", "CHILD") + hold, "nl/* --key CHILD"},
@@ -69,7 +70,7 @@ func TestErasureIsRefusedForAHoldThatOnlyAnotherPortHasReleased(t *testing.T) {
 			t.Fatalf("%s: expected a refusal that names the hold: %s", shards, result)
 		}
 	}
-	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl/rtm")
+	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl")
 	cluster.MustRun("", "erase", "nl/*", "--key", "box")
 }
 
@@ -79,11 +80,11 @@ func TestErasureIsRefusedForAHoldOfAPortWithoutAShard(t *testing.T) {
 	cluster.MustRun(formatEvent("box", "customs_hold.vet"), "append", "nl/vli")
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl/rtm")
-	var err error
-	if result := cluster.Run("", "erase", "nl/*", "--key", "box"); result.ExitCode != 3 {
-		err = fmt.Errorf("erase has the exit code %d, expected 3: %s", result.ExitCode, result)
+	if result := cluster.Run("", "erase", "nl/*", "--key", "box"); result.ExitCode != 3 || !strings.Contains(result.Stderr, "customs_hold.vet") {
+		t.Fatalf("expected a refusal that names the hold: %s", result)
 	}
-	testutil.ExpectFailure(t, "erase has the exit code 0,", err)
+	cluster.MustRun(formatEvent("box", "customs_release.vet"), "append", "nl/vli")
+	cluster.MustRun("", "erase", "nl/*", "--key", "box")
 }
 
 func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
