@@ -66,14 +66,29 @@ func mapMembers(object gjson.Result) members {
 	return values
 }
 
+// checkSpelling fails if the name of a member differs only in case from one of names.
+func (event members) checkSpelling(names ...string) error {
+	for actual := range event {
+		for _, name := range names {
+			if actual != name && strings.EqualFold(actual, name) {
+				return fmt.Errorf("member %q must be spelled %q", actual, name)
+			}
+		}
+	}
+	return nil
+}
+
 func newMemberError(name string, value gjson.Result, expected string) error {
 	return fmt.Errorf("%s is %.80s; expected %s", name, cmp.Or(value.Raw, "missing"), expected)
 }
 
+// minDeclarationYear excludes the Unix epoch in any time zone, and all earlier default times.
+const minDeclarationYear = 1971
+
 func checkPayload(logType string, payload []byte) error {
 	var object gjson.Result
 	// Each payload that the rules read has one of these in a member's name.
-	if !slices.ContainsFunc([]string{"Time", "lder", "tID", "EPCs", "List"}, func(fragment string) (isObject bool) {
+	if !slices.ContainsFunc([]string{"Time", "lder", "tID", "EPCs", "List", "Decl"}, func(fragment string) (isObject bool) {
 		object, isObject = jsonscan.ParseObject(payload, fragment)
 		return isObject
 	}) {
@@ -81,9 +96,10 @@ func checkPayload(logType string, payload []byte) error {
 	}
 	event := mapMembers(object)
 	if declaration := event["errorDeclaration"]; declaration.IsObject() && isDeclaration(payload) {
-		// Serializers write an absent declaration so.
-		if values := declaration.Get("@values").Array(); len(values) != 0 && !slices.ContainsFunc(values, hasContent) {
-			return newMemberError("errorDeclaration", declaration, "no such member, or one with a declarationTime")
+		// Serializers write an absent declaration as an object of default values, such as a zero time.
+		declarationTime, err := ParseEventTime(jsonscan.GetString(mapMembers(declaration)["declarationTime"]))
+		if err != nil || declarationTime.Year() < minDeclarationYear {
+			return newMemberError("errorDeclaration", declaration, "no such member, or one whose declarationTime is an RFC 3339 time after 1970")
 		}
 		return nil
 	} else if event["holder"].Exists() && event["holder"].Type != gjson.String {
@@ -95,24 +111,24 @@ func checkPayload(logType string, payload []byte) error {
 	if err := cmp.Or(CheckKey([]byte(holder)), packingErr, handOverErr); err != nil {
 		return err
 	}
-	needsTime := isPacking || isHandOver && holder == ""
+	isRead, isFinal := isPacking || isHandOver || holder != "", slices.Contains(finalSteps, logType)
+	if err := event.checkSpelling("errorDeclaration"); isRead && err != nil {
+		return err
+	}
+	// The rules read a declaration without a type or a time as the event that it is meant to withdraw.
+	needsTime := isPacking || isHandOver && holder == "" || (isRead || isFinal) && event["errorDeclaration"].IsObject()
 	if needsTime && jsonscan.GetString(event["type"]) == "" {
 		return newMemberError("type", event["type"], "an EPCIS type, such as ObjectEvent")
 	}
-	if declaration := event["errorDeclaration"]; (needsTime || holder != "") && declaration.Exists() && !declaration.IsObject() {
+	if declaration := event["errorDeclaration"]; isRead && declaration.Exists() && !declaration.IsObject() {
 		return newMemberError("errorDeclaration", declaration, "an object")
 	}
-	if eventTime := event["eventTime"]; needsTime || eventTime.Exists() && (holder != "" || slices.Contains(finalSteps, logType)) {
+	if eventTime := event["eventTime"]; needsTime || eventTime.Exists() && (holder != "" || isFinal) {
 		if _, err := ParseEventTime(jsonscan.GetString(eventTime)); err != nil {
 			return newMemberError("eventTime", eventTime, "an RFC 3339 time with its offset, such as 2026-03-01T08:00:00+01:00")
 		}
 	}
 	return nil
-}
-
-// hasContent reports whether value is other than null, "" and [].
-func hasContent(value gjson.Result) bool {
-	return value.String() != "" && len(value.Array()) != 0
 }
 
 // isDeclaration reports whether the rules read payload as an error declaration. That must repeat the members of a stored event, valid or not.
@@ -173,7 +189,7 @@ func (event members) checkPacking() (isPacking bool, _ error) {
 			} else if unit := class["uom"]; unit.Exists() && unit.Type != gjson.String {
 				return newMemberError("a uom in childQuantityList", unit, "a string")
 			}
-			return checkIdentifier("an epcClass in childQuantityList", class["epcClass"])
+			return cmp.Or(class.checkSpelling("quantity", "uom"), checkIdentifier("an epcClass in childQuantityList", class["epcClass"]))
 		}))
 }
 
@@ -184,10 +200,10 @@ func (event members) checkHandOver() (isHandOver bool, _ error) {
 	}
 	err := event.checkList(role+"List", func(element gjson.Result) error {
 		if normalizeTerm(jsonscan.GetMemberString(element, "type")) != "possessing_party" {
-			return nil
+			return mapMembers(element).checkSpelling("type")
 		}
 		isHandOver = true
 		return checkIdentifier(fmt.Sprintf("the %s of the possessing_party in %[1]sList", role), mapMembers(element)[role])
 	})
-	return isHandOver, err
+	return isHandOver, cmp.Or(event.checkSpelling(role+"List"), err)
 }

@@ -45,7 +45,7 @@ func TestDocumentIsRefusedForWhatTheRulesWouldMisread(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), problem) {
 			t.Errorf("%s: err = %v, expected %q", members, err, problem)
 		}
-		if _, err := ReadDocument(strings.NewReader(`{"type":"EPCISDocument","epcisBody":{"eventList":[{"eventTime":"2026-03-01T08:00:00Z","errorDeclaration":{},` + members + `}]}}`)); err != nil {
+		if _, err := ReadDocument(strings.NewReader(`{"type":"EPCISDocument","epcisBody":{"eventList":[{"eventTime":"2026-03-01T08:00:00Z","errorDeclaration":{"declarationTime":"2026-03-02T08:00:00Z"},` + members + `}]}}`)); err != nil {
 			t.Errorf("%s: err = %v, expected that its error declaration is accepted", members, err)
 		}
 	}

@@ -85,7 +85,7 @@ func TestNarrowedEventWithoutObjectsKeepsItsEmptyList(t *testing.T) {
 }
 
 func TestErrorDeclarationHasNoTypeThatEndsAShipment(t *testing.T) {
-	event := mapEventMembers(t, `"type":"ObjectEvent","action":"DELETE","bizStep":"destroying","epcList":["urn:a"],"errorDeclaration":{}`)[0]
+	event := mapEventMembers(t, `"type":"ObjectEvent","action":"DELETE","bizStep":"destroying","epcList":["urn:a"],"errorDeclaration":{"declarationTime":"2026-03-02T08:00:00Z"}`)[0]
 	if event.Type != "destroying.errorDeclaration" || event.SourceType != "destroying" {
 		t.Errorf("Type = %q and SourceType = %q, expected destroying.errorDeclaration and destroying", event.Type, event.SourceType)
 	}

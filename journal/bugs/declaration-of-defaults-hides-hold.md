@@ -6,10 +6,9 @@
 
 **Cause.** The writers' check took only null for a serializer's default.
 
-**Fix.** Go and TypeScript refuse a declaration in which no member has content. Stored events are read as before.
-
-**Open.** A second test found that `{}`, a nested `{}`, `[""]` and a zero time are still accepted. Requiring a valid `declarationTime` is the candidate.
+**Fix.** Go and TypeScript require the `declarationTime` that EPCIS prescribes, with a year after 1970. Stored events are read as before.
+A first fix refused only a declaration without any content, and a second test showed that `{}`, a nested `{}`, `[""]` and a zero time passed it.
 
 **Tests.** The shared vectors, in `TestCheckOfEventsMatchesTheSharedVectors` and `payload.test.ts`.
 
-**Cost.** A program that writes such a declaration gets `invalid_argument`.
+**Cost.** A program that writes a declaration without that time, also `{}`, gets `invalid_argument`. Tests that appended `{}` now give a time.

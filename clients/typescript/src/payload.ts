@@ -28,6 +28,8 @@ const QUALIFIER_NAMES = new Map([
 ]);
 const PREFIXED_TYPE_PATTERN = /^(?:epcis:|https:\/\/ref\.gs1\.org\/epcis\/)(?:Aggregation|Association)Event$/;
 const CHILD_LIST_PATTERN = /^child_?(?:epc|quantit)/i;
+/** Excludes the Unix epoch in any time zone, and all earlier default times. */
+const MIN_DECLARATION_YEAR = 1971;
 const TIME_PATTERN =
   /^ *(\d{4})-?(\d\d)-?(\d\d)[T ]([01]\d|2[0-3]):?[0-5]\d(?::?(?:[0-5]\d|60)(?:[.,]\d+)?)? ?(?:Z|UTC|[+-](?:[01]\d|2[0-4])(?::?[0-5]\d)?) *$/i;
 
@@ -67,6 +69,15 @@ function getString(value: unknown): string {
 
 function describeMember(name: string, value: unknown, expected: string): string {
   return `${name} is ${isPresent(value) ? JSON.stringify(value).slice(0, 80) : "missing"}; expected ${expected}`;
+}
+
+/** Reports a member whose name differs only in case from one of names. */
+function findSpellingProblem(members: Members, ...names: string[]): string | undefined {
+  for (const [actual, value] of Object.entries(members)) {
+    const name = names.find((candidate) => candidate !== actual && candidate.toLowerCase() === actual.toLowerCase());
+    if (name !== undefined && isPresent(value)) return `member "${actual}" must be spelled "${name}"`;
+  }
+  return undefined;
 }
 
 function hasMisplacedQualifier(link: string, names: string): boolean {
@@ -112,7 +123,10 @@ function findClassProblem(element: unknown): string | undefined {
   if (isPresent(quantity) && !isAmount)
     return describeMember("a quantity in childQuantityList", quantity, "a number from 0");
   if (isPresent(uom) && typeof uom !== "string") return describeMember("a uom in childQuantityList", uom, "a string");
-  return findIdentifierProblem("an epcClass in childQuantityList", epcClass);
+  return (
+    findSpellingProblem(getMembers(element), "quantity", "uom") ??
+    findIdentifierProblem("an epcClass in childQuantityList", epcClass)
+  );
 }
 
 function findPackingProblem(event: Members): string | undefined {
@@ -136,22 +150,28 @@ function isPossessingParty(element: unknown): boolean {
 
 function findHandOverProblem(event: Members, role: string): string | undefined {
   const name = `the ${role} of the possessing_party in ${role}List`;
-  return findListProblem(event, `${role}List`, (element) =>
-    isPossessingParty(element) ? findIdentifierProblem(name, getMembers(element)[role]) : undefined,
+  return (
+    findSpellingProblem(event, `${role}List`) ??
+    findListProblem(event, `${role}List`, (element) =>
+      isPossessingParty(element)
+        ? findIdentifierProblem(name, getMembers(element)[role])
+        : findSpellingProblem(getMembers(element), "type"),
+    )
   );
 }
 
-function hasContent(value: unknown): boolean {
-  return Array.isArray(value) ? value.length > 0 : isPresent(value) && value !== "";
+function isDeclarationTime(text: string): boolean {
+  return isEventTime(text) && Number(TIME_PATTERN.exec(text)?.[1]) >= MIN_DECLARATION_YEAR;
 }
 
 function findPayloadProblem(logType: string, event: Members): string | undefined {
   const { type, action, parentID, bizStep, errorDeclaration, eventTime } = event;
   // An error declaration must repeat the members of a stored event, valid or not.
   if (isObject(errorDeclaration) && getString(type) !== "" && isEventTime(getString(eventTime))) {
-    const values = Object.values(errorDeclaration);
-    if (values.length === 0 || values.some(hasContent)) return undefined;
-    return describeMember("errorDeclaration", errorDeclaration, "no such member, or one with a declarationTime");
+    // Serializers write an absent declaration as an object of default values, such as a zero time.
+    if (isDeclarationTime(getString(errorDeclaration.declarationTime))) return undefined;
+    const expected = "no such member, or one whose declarationTime is an RFC 3339 time after 1970";
+    return describeMember("errorDeclaration", errorDeclaration, expected);
   }
   if (isPresent(event.holder) && typeof event.holder !== "string")
     return describeMember("holder", event.holder, "a string");
@@ -168,11 +188,17 @@ function findPayloadProblem(logType: string, event: Members): string | undefined
     (role === undefined ? undefined : findHandOverProblem(event, role));
   if (problem !== undefined) return problem;
   const parties = role === undefined ? undefined : event[`${role}List`];
-  const needsTime = isPacking || (holder === "" && Array.isArray(parties) && parties.some(isPossessingParty));
+  const isHandOver = Array.isArray(parties) && parties.some(isPossessingParty);
+  const isRead = isPacking || isHandOver || holder !== "";
+  const isFinal = FINAL_TYPES.includes(logType);
+  const spellingProblem = findSpellingProblem(event, "errorDeclaration");
+  if (isRead && spellingProblem !== undefined) return spellingProblem;
+  // The rules read a declaration without a type or a time as the event that it is meant to withdraw.
+  const needsTime = isPacking || (isHandOver && holder === "") || ((isRead || isFinal) && isObject(errorDeclaration));
   if (needsTime && getString(type) === "") return describeMember("type", type, "an EPCIS type, such as ObjectEvent");
-  if ((needsTime || holder !== "") && isPresent(errorDeclaration) && !isObject(errorDeclaration))
+  if (isRead && isPresent(errorDeclaration) && !isObject(errorDeclaration))
     return describeMember("errorDeclaration", errorDeclaration, "an object");
-  const isTimeRead = needsTime || (isPresent(eventTime) && (holder !== "" || FINAL_TYPES.includes(logType)));
+  const isTimeRead = needsTime || (isPresent(eventTime) && (holder !== "" || isFinal));
   if (!isTimeRead || isEventTime(getString(eventTime))) return undefined;
   return describeMember("eventTime", eventTime, "an RFC 3339 time with its offset, such as 2026-03-01T08:00:00+01:00");
 }
