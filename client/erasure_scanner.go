@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -22,7 +23,16 @@ type erasureScanner struct {
 	matchIndexes map[entry.Target]int
 	// erasedContent holds the covered EPCIS events.
 	erasedContent epcis.EventSet
-	copies        []RemainingCopy
+	// candidates are the events with that content, covered or not.
+	candidates []copyCandidate
+}
+
+type copyCandidate struct {
+	RemainingCopy
+	content   epcis.SharedContent
+	isCovered bool
+	// stored is set only if content has an eventID.
+	stored epcis.StoredCopy
 }
 
 func (c *Client) newErasureScanner(ctx context.Context, shard entry.ShardName) (*erasureScanner, error) {
@@ -53,7 +63,7 @@ func (s *erasureScanner) scanPositions(ctx context.Context, positions []uint64) 
 			part := eventPart{epcis.MeasureEntry(record.Entry.Events), hashFirstPayload(record.Entry.Events)}
 			previous, hasPrevious := parts[record.Position-1]
 			next, hasNext := parts[record.Position+1]
-			if !s.addCopies(&record, remainingIndexes, !isQueued[record.Position] || (hasPrevious && previous.isLinkedTo(part)) || (hasNext && part.isLinkedTo(next))) {
+			if !s.addCopies(&record, part.size, remainingIndexes, !isQueued[record.Position] || (hasPrevious && previous.isLinkedTo(part)) || (hasNext && part.isLinkedTo(next))) {
 				continue
 			}
 			parts[record.Position] = part
@@ -100,16 +110,46 @@ func (s *erasureScanner) countCoveredEvents(record *Record) (remainingIndexes []
 
 // addCopies reports whether record has the content of an EPCIS event that is erased. Writers reuse eventIDs
 // by mistake, so an event with one counts only if isLinked: record has a target, or continues or repeats such a record.
-func (s *erasureScanner) addCopies(record *Record, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
+func (s *erasureScanner) addCopies(record *Record, size epcis.EntrySize, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
 	for index, event := range record.Entry.Events {
 		if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS && (isLinked || !content.HasEventID) && s.erasedContent.Contains(content) {
 			hasErasedContent = true
-			if _, remains := slices.BinarySearch(remainingIndexes, index); remains {
-				s.copies = append(s.copies, RemainingCopy{string(event.Key), record.Position, index})
+			_, remains := slices.BinarySearch(remainingIndexes, index)
+			candidate := copyCandidate{RemainingCopy: RemainingCopy{string(event.Key), record.Position, index}, content: content, isCovered: !remains}
+			if content.HasEventID {
+				candidate.stored = epcis.DescribeCopy(record.Position, index, size, event.Key, event.Payload)
+			}
+			if remains || content.HasEventID {
+				s.candidates = append(s.candidates, candidate)
 			}
 		}
 	}
 	return hasErasedContent
+}
+
+// listCopies returns the candidates that stay, and that are of the same event as a covered one, in the order of the log.
+func (s *erasureScanner) listCopies() (copies []RemainingCopy) {
+	type eventIdentity struct {
+		content epcis.SharedContent
+		objects epcis.ObjectsID
+	}
+	slices.SortStableFunc(s.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.Position, b.Position) })
+	groupers, identities, isErased := map[epcis.SharedContent]*epcis.CopyGrouper{}, make([]eventIdentity, len(s.candidates)), map[eventIdentity]bool{}
+	for index, candidate := range s.candidates {
+		if !candidate.content.HasEventID {
+			continue
+		} else if groupers[candidate.content] == nil {
+			groupers[candidate.content] = &epcis.CopyGrouper{}
+		}
+		identities[index] = eventIdentity{candidate.content, groupers[candidate.content].AssignCopy(candidate.stored)}
+		isErased[identities[index]] = isErased[identities[index]] || candidate.isCovered
+	}
+	for index, candidate := range s.candidates {
+		if !candidate.isCovered && (!candidate.content.HasEventID || isErased[identities[index]]) {
+			copies = append(copies, candidate.RemainingCopy)
+		}
+	}
+	return copies
 }
 
 // findMatch returns the match that covers event, which is valid until the next call. It adds that of an erased key if necessary.
@@ -132,7 +172,7 @@ func (s *erasureScanner) findMatch(event entry.Target) *ErasureMatch {
 }
 
 func (s *erasureScanner) buildPlan() ErasurePlan {
-	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Copies: s.copies, searchedPosition: s.lastPosition}
+	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Copies: s.listCopies(), searchedPosition: s.lastPosition}
 	for index := range s.matches {
 		plan.Targets = append(append(plan.Targets, s.matches[index].target), s.matches[index].holdReferences...)
 	}

@@ -76,3 +76,8 @@ func (size EntrySize) MayContinueIn(next EntrySize) bool {
 	// Half of the limit allows for stubs and source keys.
 	return size.eventCount == entry.MaxEvents || size.sizeBytes+next.sizeBytes > entry.MaxEntryBytes/2
 }
+
+// isFull reports whether MapEntries can have ended an entry of this size before the end of its event.
+func (size EntrySize) isFull() bool {
+	return size.eventCount == entry.MaxEvents || size.sizeBytes > entry.MaxEntryBytes/4
+}

@@ -15,5 +15,13 @@ A copy of an event with an `eventID` carries no such hash, and writers reuse IDs
 **Tests.** `TestEraseNamesOnlyTheCopiesOfTheSameEvent` fails without the fix. `TestSharedContentIsEqualOnlyForCopiesOfOneEvent` and
 `TestEachEntryOfAnEventMayContinueInTheNext` cover the two rules.
 
-**Cost.** The planner hashes the object lists of each EPCIS event that it reads. Events with the same `eventID` and the same other members
-still count as one within an entry, or across a full entry: no stored member tells them apart.
+**Cost.** The planner hashes the object lists of each EPCIS event that it reads.
+
+## Events with one `eventID` in one entry, or after a full one
+
+The first fix left these as copies of each other. An event's first payload lists its keys, so `epcis.CopyGrouper` now gives a narrowed payload to the preceding event only if that lists it,
+or if its first payload is missing or may be shortened. `TestEraseTellsApartTheEventsThatReuseAnEventID` fails without that. The planner keeps the listed keys of those payloads until it ends.
+
+**Still open.** An event with one object has the same bytes as a narrowed copy. So two of them at the start of an entry equal the last entry of one large event, whose other entries need not be adjacent,
+and one after a shortened event equals that event's last part. No stored member tells them apart; a hash in new copies would not help, since old copies lack it too. They count as copies, since large events are commoner than reused IDs.
+`TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID` is the expected failure.

@@ -2,11 +2,15 @@ package erasure
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -46,4 +50,81 @@ func TestEraseNamesOnlyTheCopiesOfTheSameEvent(t *testing.T) {
 			}
 		}
 	}
+}
+
+// formatIdentifiedEvents returns a document of events that have one eventID, and differ only in their objects.
+func formatIdentifiedEvents(eventID string, objectLists ...[]string) string {
+	var events []string
+	for _, objects := range objectLists {
+		events = append(events, fmt.Sprintf(`{"eventID":%q,"type":"ObjectEvent","action":"OBSERVE","eventTime":"2026-03-01T08:00:00Z","epcList":%s}`, eventID, testutil.Must(json.Marshal(objects))))
+	}
+	return `{"type":"EPCISDocument","epcisBody":{"eventList":[` + strings.Join(events, ",") + `]}}`
+}
+
+// appendInOneEntry appends the log events of all events of document as one entry.
+func appendInOneEntry(t *testing.T, cluster *harness.Cluster, document string) {
+	t.Helper()
+	parsed := testutil.Must(epcis.ReadDocument(strings.NewReader(document)))
+	var events []entry.Event
+	for index := range parsed.CountEvents() {
+		events = append(events, slices.Collect(parsed.MapEntries(index))[0].Events...)
+	}
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), portShard, entry.Entry{Kind: entry.KindEvents, Events: events})[0].Err)
+}
+
+// checkCopies fails unless the remaining copies of the erasure of key are under the other keys of objects.
+func checkCopies(t *testing.T, cluster *harness.Cluster, key string, objects []string) error {
+	t.Helper()
+	var actual []string
+	for _, remaining := range testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: []string{key}}))[0].Copies {
+		actual = append(actual, remaining.Key)
+	}
+	expected := slices.DeleteFunc(slices.Clone(objects), func(object string) bool { return object == key })
+	if !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
+		return fmt.Errorf("key %.40s has %d copies, expected %d", key, len(actual), len(expected))
+	}
+	return nil
+}
+
+func TestEraseTellsApartTheEventsThatReuseAnEventID(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	for name, testCase := range map[string]struct {
+		objectCounts []int
+		isOneEntry   bool
+		nameBytes    int
+	}{
+		"shared-entry":    {[]int{2, 1, 3, 2}, true, 1},
+		"after-full":      {[]int{entry.MaxEvents, 1, entry.MaxEvents, 2}, false, 1},
+		"shortened-first": {[]int{2*entry.MaxEvents + 2}, false, entry.MaxEntryBytes / (2 * entry.MaxEvents)},
+	} {
+		objectLists := make([][]string, len(testCase.objectCounts))
+		for eventIndex, objectCount := range testCase.objectCounts {
+			for index := range objectCount {
+				objectLists[eventIndex] = append(objectLists[eventIndex], fmt.Sprintf("urn:%s:%d:%0*d", name, eventIndex, testCase.nameBytes, index))
+			}
+		}
+		if document := formatIdentifiedEvents("urn:"+name, objectLists...); testCase.isOneEntry {
+			appendInOneEntry(t, cluster, document)
+		} else {
+			cluster.MustRun(document, "append", "nl/rtm", "--format", "epcis")
+		}
+		for _, objects := range objectLists {
+			if err := errors.Join(checkCopies(t, cluster, objects[0], objects), checkCopies(t, cluster, objects[len(objects)-1], objects)); err != nil {
+				t.Error(err)
+			}
+		}
+		if objects := objectLists[0]; len(objectLists) == 1 {
+			cluster.MustRun("", "erase", "nl/rtm", "--key", objects[0])
+			testutil.RequireNoError(t, checkCopies(t, cluster, objects[len(objects)-1], objects[1:]))
+		}
+	}
+}
+
+func TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	// The last entry of one event with 1,002 objects has the same payloads.
+	appendInOneEntry(t, cluster, formatIdentifiedEvents("urn:reused", []string{"urn:first"}, []string{"urn:second"}))
+	testutil.ExpectFailure(t, "has 1 copies, expected 0", checkCopies(t, cluster, "urn:first", nil))
 }
