@@ -10,7 +10,7 @@ import (
 )
 
 // eraseUpToHead erases each event of the whole-key target up to the confirmed head. That covers no later hold or packing, so a condition
-// need watch only the key's containers. It returns refusal, and erases nothing, if the key has an open hold, is a parent, or has no event with content.
+// need watch only the key's containers. It returns refusal, and erases nothing, if the key has an open hold, may be a parent, or has no event with content.
 func (r *tombstoneRetrier) eraseUpToHead(ctx context.Context, wholeKey entry.Target, refusal TombstoneResult) TombstoneResult {
 	packings, others, err := r.client.listBoundedTargets(ctx, r.shard, wholeKey)
 	if err != nil {

@@ -28,7 +28,7 @@ type TombstonePlanner func(targets []entry.Target) ([]entry.Entry, error)
 
 // AppendTombstones is AppendEntries that checks and sends a tombstone again if its condition fails. It bisects a tombstone
 // whose targets keep receiving events, so it can return more results than tombstones. They are in the order of the targets.
-// Of a key that fails every attempt, has no open hold and is no parent, it erases the events singly, up to the confirmed head.
+// Of a key that fails every attempt, has no open hold and cannot be a parent, it erases the events singly, up to the confirmed head.
 //
 // It calls planAgain, concurrently, for targets whose holds may have changed. An error of planAgain becomes their refusal.
 func (c *Client) AppendTombstones(ctx context.Context, shard entry.ShardName, tombstones []entry.Entry, planAgain TombstonePlanner) []TombstoneResult {

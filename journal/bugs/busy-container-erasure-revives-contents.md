@@ -6,7 +6,7 @@
 
 **Cause.** [The single erasure of a busy key's events](busy-packed-key-cannot-be-erased.md) also took a parent's. That removes its emptyings, and only the tombstone of a whole key ends its children's links.
 
-**Fix.** A key with a parent's event that has content keeps its refusal, as in 9733fbd. Erased events do not count, so a busy key that is no container can be erased a second time.
+**Fix.** A key with a parent's event that has content keeps its refusal, as in 9733fbd. [Erased events count too](busy-container-erasure-keeps-links.md).
 
 **Tests.** `TestNoLaterHoldOfAnErasedBusyKeyReachesItsFormerContents` erases busy keys of random histories, and then opens a hold on them.
 

@@ -104,11 +104,12 @@ func (h *History) MayChangeHolds(target entry.Target) bool {
 // HasOpenHold reports whether the key has a hold of its own before the planned erasure.
 func (h *History) HasOpenHold() bool { return len(h.getState(false).Holds) != 0 }
 
-// HasParentEvent reports whether an event with content names the key as a parent. Only the erasure of the whole key ends its children's links.
+// HasParentEvent reports whether an event names the key as a parent, or is erased and may have. Only the erasure of the whole key ends its children's links.
 func (h *History) HasParentEvent() bool {
 	return slices.ContainsFunc(h.events, func(event Event) bool {
 		facts, _ := epcis.ParseFacts(event.Key, event.Payload)
-		return facts.IsParent || facts.UnpacksAll
+		_, change := ParseHoldType(event.Type)
+		return facts.IsParent || facts.UnpacksAll || event.IsErased && change == 0
 	})
 }
 

@@ -1,0 +1,16 @@
+# The erasure of a busy container keeps its contents in it
+
+**Found by** a model's review of [the single erasure of a busy key's events](busy-packed-key-cannot-be-erased.md), and confirmed on real processes.
+
+**Symptom.** A container's copy of a packing was erased. Then `erase --key` of the container, which a sensor kept writing, exited with 0, and its next hold still reached the former contents.
+
+**Cause.** Only the tombstone of a whole key ends links. The last resort took a key for no parent if no event with content said so.
+
+**Fix.** An erased event that is no hold or release may have been a parent's, so the refusal stands.
+
+**Test.** `TestErasureOfABusyContainerEndsALinkWhoseParentEventIsErased`.
+
+**Cost.** A busy key with such an event, as from its own earlier erasure, needs a pause of its writer or `--remove-hold all`.
+
+**Still open.** A packing that is stored only under its child's key, against the custody rules, stays in force (`TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas`). No index leads from a parent to it.
+Deleting the last resort would end that, and make every busy key unerasable. A target that erases a whole key up to a position would fix both, and is a new format.
