@@ -71,6 +71,8 @@ type holdCheck struct {
 	predecessors  map[entry.ShardName]entry.ShardName
 	// supportsConditions is indexed by country.
 	supportsConditions map[string]bool
+	// usesCachedRegistry has the countries whose registry has not answered, so that only one check waits for it.
+	usesCachedRegistry map[string]bool
 	holdHistories
 	// err is the failure of a read, after which the histories are incomplete.
 	err error
@@ -100,7 +102,7 @@ type holdReport struct {
 }
 
 func (c *Client) newHoldCheck(shards []entry.ShardName, removable RemovableHolds) *holdCheck {
-	return &holdCheck{client: c, removable: removable, namedShards: shards, supportsConditions: map[string]bool{}, holdHistories: newHoldHistories(c)}
+	return &holdCheck{client: c, removable: removable, namedShards: shards, supportsConditions: map[string]bool{}, usesCachedRegistry: map[string]bool{}, holdHistories: newHoldHistories(c)}
 }
 
 // findChangedHolds adds targets to the erasure, and returns the holds of their keys that the whole erasure changes.
@@ -155,11 +157,8 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	return report, nil
 }
 
-// findCoveredShards sets coveredShards and predecessors.
+// findCoveredShards sets coveredShards and predecessors. Each check calls it, since a port can open during an erasure.
 func (h *holdCheck) findCoveredShards(ctx context.Context) error {
-	if h.coveredShards != nil {
-		return nil
-	}
 	shards, predecessors := slices.Clone(h.namedShards), map[entry.ShardName]entry.ShardName{}
 	for _, named := range h.namedShards {
 		state, err := h.client.GetCachedRegistry(ctx, named.GetCountry())
@@ -167,8 +166,9 @@ func (h *holdCheck) findCoveredShards(ctx context.Context) error {
 			return err
 		}
 		// A port may be newer than the cached registry. An unavailable registry must not prevent an erasure.
-		if string(named) == named.GetCountry() {
-			if current, err := h.client.GetRegistry(ctx, named.GetCountry()); err == nil {
+		if string(named) == named.GetCountry() && !h.usesCachedRegistry[named.GetCountry()] {
+			current, err := h.client.GetRegistry(ctx, named.GetCountry())
+			if h.usesCachedRegistry[named.GetCountry()] = err != nil; err == nil {
 				state = current
 			}
 		}

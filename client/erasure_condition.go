@@ -99,12 +99,14 @@ func (h *holdCheck) listUncoveredTargets(shard entry.ShardName, tombstone *entry
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	// A country's shard can get a port at any time.
+	isOnlyShard := len(h.coveredShards) == 1 && string(shard) != shard.GetCountry()
 	return slices.DeleteFunc(slices.Clone(tombstone.Targets), func(target entry.Target) bool {
 		if tombstone.Condition == nil && target.Position == 0 {
 			return false
 		}
 		row := h.rows[rowAddress{shard, target.KeyHash}]
-		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && len(h.coveredShards) == 1 && !isFullCondition(tombstone.Condition)
+		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && isOnlyShard && !isFullCondition(tombstone.Condition)
 	})
 }
 
@@ -118,7 +120,23 @@ func (h *holdCheck) checkSavedTombstone(ctx context.Context, shard entry.ShardNa
 	if unnamed := h.removable.listUnnamedHolds(lost); len(unnamed) != 0 {
 		return entry.Errorf(entry.CodeUnsafeChange, "the tombstone at position %d of %s is saved, but concurrent events made it %s; tell the authority of each hold", position, shard, describeChanges(unnamed))
 	}
+	if unreadCount := h.countUnreadEvents(shard, uncovered, position); unreadCount != 0 {
+		return entry.Errorf(entry.CodeUnsafeChange, "the tombstone at position %d of %s is saved, but has erased %d concurrent events that the check had not read; "+
+			"if one was a packing, its shipment has lost its container's holds. After 'chainlog upgrade finalize' the replicas prevent that", position, shard, unreadCount)
+	}
 	return nil
+}
+
+// countUnreadEvents returns the sum of the unreadCounts of targets for the tombstone at position.
+func (h *holdCheck) countUnreadEvents(shard entry.ShardName, targets []entry.Target, position uint64) (unreadCount int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, target := range targets {
+		if row := h.rows[rowAddress{shard, target.KeyHash}]; row != nil && target.Position == 0 {
+			unreadCount += row.unreadCounts[position]
+		}
+	}
+	return unreadCount
 }
 
 // supportsErasureConditions uses the cached feature level if the registry is unavailable, which must not prevent an erasure.

@@ -42,6 +42,8 @@ type historyRow struct {
 	position uint64
 	// mayChangeHolds has the planned targets for which History.MayChangeHolds was true.
 	mayChangeHolds map[entry.Target]bool
+	// unreadCounts has, by the position of their tombstone, the number of events that may have packed the key, and were erased before they were read.
+	unreadCounts map[uint64]int
 }
 
 func newHoldHistories(reader *Client) holdHistories {
@@ -208,6 +210,12 @@ func applyHoldRecord(record *Record, startPosition uint64, findRow func(entry.Ke
 			event := newRuleEvent(&record.Entry.Events[index])
 			event.Position, event.Index, event.Timestamp = record.Position, index, time.UnixMicro(record.Timestamp).UTC()
 			row.AddEvent(event)
+			if _, change := rules.ParseHoldType(event.Type); event.IsErased && change == 0 && record.Position > startPosition {
+				if row.unreadCounts == nil {
+					row.unreadCounts = map[uint64]int{}
+				}
+				row.unreadCounts[record.Entry.Events[index].ErasedBy]++
+			}
 		}
 	}
 }

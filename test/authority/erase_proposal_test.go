@@ -103,3 +103,17 @@ func TestTombstoneIsRefusedForAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
 	testutil.ExpectFailure(t, "the tombstone is saved after the hold", failure)
 }
+
+func TestSubmitReportsAConcurrentPackingAtTheFirstFeatureLevel(t *testing.T) {
+	const packing = `{"key":%q,"type":"loading","payload":{"type":"AggregationEvent","action":"ADD","eventTime":"2026-01-01T00:00:00Z","parentID":"tote","childEPCs":["box"]}}` + "\n"
+	f := startInitialLevelFixture(t)
+	f.MustRun(`{"key":"box","type":"gate_in"}`+"\n"+`{"key":"tote","type":"customs_hold.vet"}`, "append", "nl/rtm")
+	proposal := testutil.Must(client.LoadProposal(f.signAsRoot("erase", "nl/rtm", "--key", "box")))
+	_, err := f.Client.SubmitCheckedProposal(t.Context(), proposal, nil, func() []client.Result {
+		f.MustRun(fmt.Sprintf(packing+packing, "tote", "box"), "append", "nl/rtm")
+		return f.Client.SubmitProposal(t.Context(), proposal)
+	})
+	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); !strings.Contains(err.Error(), "that the check had not read") {
+		t.Errorf("err = %v, expected a report of the erased packing", err)
+	}
+}

@@ -107,6 +107,16 @@ func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
 	}
 }
 
+func TestTombstoneIsRefusedForAHoldInAPortThatOpensAfterItsPlan(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun(formatPacking("item", "container"), "append", "nl")
+	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
+	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
+}
+
 func TestLibraryErasesWhatTheCommandErases(t *testing.T) {
 	t.Parallel()
 	const link, spelling = "https://id.gs1.org/00/195212340000000010", "HTTPS://ID.GS1.ORG/00/195212340000000010"
