@@ -289,12 +289,13 @@ func (e *Extension) getObjectsEnd() History {
 func (e *Extension) readBatches(ctx context.Context, log *storage.StoredLog, state *verifier.Verifier) iter.Seq2[batch.Verified, error] {
 	objects, shardID, firstPosition, objectsEnd := e.objects, state.GetShardID(), state.GetPosition()+1, e.getObjectsEnd().Position
 	lastPosition := objectsEnd
+	var readTail batch.PageSource
 	if e.tail != nil {
-		lastPosition = e.tail.end.Position
+		lastPosition, readTail = e.tail.end.Position, e.tail.newSource(log)
 	}
 	var read batch.PageSource = func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
 		if from > objectsEnd {
-			return e.tail.readPage(ctx, from, to, accept)
+			return readTail(ctx, from, to, accept)
 		}
 		return newObjectsSource(log, objects)(ctx, from, to, accept)
 	}

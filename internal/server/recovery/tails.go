@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -28,6 +30,34 @@ type signedTail struct {
 
 func newChunkTail(tail *archive.Tail) *signedTail {
 	return &signedTail{firstPosition: tail.GetFirstPosition(), end: tail.End, head: tail.GetHead(), hasChainHash: tail.HasChainHash, readPage: tail.ReadPage}
+}
+
+// newSource is readPage, which continues from a segment's object once a running owner has deleted the chunks for it.
+func (t *signedTail) newSource(log *storage.StoredLog) batch.PageSource {
+	var listing atomic.Pointer[objectListing]
+	return func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
+		tailErr := t.readPage(ctx, from, to, accept)
+		if !errors.Is(tailErr, fs.ErrNotExist) || t.isPartOfObject {
+			return tailErr
+		}
+		first, objects := log.GetSegmentRange(from).From, listing.Load()
+		if objects == nil || len((*objects)[first]) == 0 {
+			listed, err := listObjects(ctx, log)
+			if err != nil {
+				return errors.Join(tailErr, err)
+			}
+			objects = &listed
+			listing.Store(objects)
+		}
+		for _, object := range slices.Concat((*objects)[first]...) {
+			if page, err := readObjectPage(ctx, log, object, from, min(to, t.end.Position)); err == nil {
+				if records, _ := entry.DecodeRecords(from, page.Records); t.hasChainHash(from+uint64(len(records))-1, page.LastChainHash) {
+					return accept(page)
+				}
+			}
+		}
+		return tailErr
+	}
 }
 
 // tailCandidate is a tail in the object store, and what the sealed objects have shown about it.

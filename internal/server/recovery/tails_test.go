@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
@@ -269,6 +271,31 @@ func TestRestoreSucceedsWhenTheOwnerSealsASegmentBeforeAnyOfItsRequests(t *testi
 			t.Fatalf("the owner advanced before request %d, and the restore returned %v or ends before position %d", requestIndex, err, storedPosition)
 		}
 		hasAdvanced = requestCount > requestIndex
+	}
+}
+
+func TestRestoreReadsTheSegmentThatHasReplacedATailTooLargeForMemory(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	storedPosition := history.GetPosition()
+	abandoned := forkAfter(history, storedPosition-1, archivedPosition+segmentLength)
+	bucket := archiveHistory(t, uploadHistories(t), history)
+	n := startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket))
+	stored := testutil.Must(FindStoredHistory(t.Context(), history.Country.GetRegistry(), history.Name, n.shard, nil))
+	stored.tail.readPage = func(context.Context, uint64, uint64, func(batch.Page) error) error { return fs.ErrNotExist }
+	copySegments := func(source *logtest.Log) {
+		uploaded := uploadHistories(t, source)
+		for _, object := range testutil.Must(uploaded.List(t.Context(), "shards/")) {
+			testutil.RequireNoError(t, bucket.PutMarker(t.Context(), object.Name, testutil.Must(uploaded.ReadRange(t.Context(), object.Name, 0, object.Size))))
+		}
+	}
+	copySegments(abandoned)
+	if _, err := stored.Install(t.Context(), startRestoredNode(t, history, 0, bucket).shard); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("with only another history's segment, Install returned %v, expected %v", err, fs.ErrNotExist)
+	}
+	copySegments(appendEventsThrough(history, archivedPosition+segmentLength))
+	if state := testutil.Must(stored.Install(t.Context(), n.shard)); state.GetChainHash() != history.GetChainHash(storedPosition) {
+		t.Fatalf("the restore ends at position %d, expected the history's position %d", state.GetPosition(), storedPosition)
 	}
 }
 

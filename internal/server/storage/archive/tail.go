@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -166,7 +167,7 @@ func (t *Tail) ReadPage(ctx context.Context, from, to uint64, accept func(batch.
 	content := listed
 	if content.page == nil {
 		var err error
-		if content, err = t.location.readChunk(ctx, listed.chunk, nil); err != nil {
+		if content, err = t.rereadChunk(ctx, listed, from); err != nil {
 			return err
 		}
 	}
@@ -176,10 +177,29 @@ func (t *Tail) ReadPage(ctx context.Context, from, to uint64, accept func(batch.
 	}
 	page := batch.Page{FirstPosition: from}
 	// The rest of a chunk may be of another history.
-	for position := from; position <= min(to, content.last) && t.findChunk(position) == listed; position++ {
+	for position := from; position <= min(to, content.last, listed.last) && t.findChunk(position) == listed; position++ {
 		page.Records, page.LastChainHash = entry.AppendRecord(page.Records, records[position-content.first]), content.chainHashes[position+1-content.first]
 	}
 	return accept(page)
+}
+
+// rereadChunk returns listed with its page or, if a running owner has replaced it, a chunk that has its records from position on.
+func (t *Tail) rereadChunk(ctx context.Context, listed *chunkContent, position uint64) (*chunkContent, error) {
+	content, readErr := t.location.readChunk(ctx, listed.chunk, nil)
+	if !isDamage(readErr) {
+		return content, readErr
+	}
+	found, err := t.location.listTailObjects(ctx)
+	for _, other := range found.chunks {
+		if other.first > position || other.last < position {
+			continue
+		}
+		last := min(other.last, listed.last)
+		if content, err := t.location.readChunk(ctx, other, nil); err == nil && content.hasChainHash(last, listed.chainHashes[last+1-listed.first]) {
+			return content, nil
+		}
+	}
+	return nil, errors.Join(readErr, err)
 }
 
 // ListStarts returns the starts of every history, and a zero Start for the genesis if a history may have no other.

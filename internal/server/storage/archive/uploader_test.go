@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
@@ -326,5 +327,28 @@ func FuzzDecodeChunk(f *testing.F) {
 		if content, err := decodeChunk(history.ID, parsed, data); err == nil && !content.hasChainHash(parsed.last, parsed.lastChainHash) {
 			t.Fatalf("%q was accepted with another chain hash", name)
 		}
+	})
+}
+
+func TestTailWithoutItsPagesIsReadAfterItsChunksAreReplaced(t *testing.T) {
+	runWithShard(t, func(t *testing.T, s *testShard) {
+		position := s.appendEvent("key", "first")
+		time.Sleep(10 * time.Second)
+		tails, _, err := s.getLocation().FindTails(t.Context(), 0, nil)
+		testutil.RequireNoError(t, err)
+		tail := tails[0]
+		for _, content := range tail.chunks {
+			content.page = nil
+		}
+		for slices.ContainsFunc(s.listChunks(), func(listed chunk) bool { return listed.Name == tail.findChunk(position).Name }) {
+			s.appendEvent("key", "later")
+			time.Sleep(10 * time.Second)
+		}
+		testutil.RequireNoError(t, tail.ReadPage(t.Context(), position, position+9, func(page batch.Page) error {
+			if page.LastChainHash != s.history.GetChainHash(position) {
+				t.Errorf("the page does not end with the tail, at position %d", position)
+			}
+			return nil
+		}))
 	})
 }
