@@ -21,10 +21,9 @@ func (c *Consumer) checkAbandonedHead(known, observed proof.Head) error {
 		if err != nil || list.Root != known.Root {
 			return nil
 		}
+		// The last epoch may follow observed: a recovery keeps uncommitted entries that the lost nodes may have replaced.
 		for _, listed := range list.Positions {
-			if listed <= observed.Size {
-				position = listed
-			}
+			position = listed
 		}
 	}
 	if position == 0 {

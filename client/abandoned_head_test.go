@@ -67,6 +67,22 @@ func TestAbandonedHeadNeitherStopsAConsumerNorReplacesItsSource(t *testing.T) {
 	}
 }
 
+func TestAbandonedHeadThatEndsBeforeTheEpochStopsNoConsumer(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		consumer, recovered := f.consumeRecoveredLog()
+		abandoned := f.Log.Fork(3)
+		abandoned.Admin.AppendEvent("scan", "container", "abandoned")
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: abandoned, IsIsolated: true})
+		ctx := withTimeout(t, 24*time.Second)
+		if batch, err := consumer.Next(ctx); ctx.Err() == nil {
+			t.Fatalf("Next returned %v and %v, expected it to wait until the deadline", batch, err)
+		}
+		recovered.Admin.AppendEvent("scan", "container", "later")
+		requireRecords(t, consumer, recovered, 11)
+	})
+}
+
 func TestHeadWithAnEqualOrLaterEpochIsAFork(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for _, test := range []struct{ commonSize, epochNumber, size uint64 }{{4, 2, 10}, {3, 2, 7}, {6, 2, 10}, {6, 3, 25}, {20, 3, 25}} {
