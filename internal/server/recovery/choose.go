@@ -21,6 +21,8 @@ type StoreContent struct {
 	Histories []History
 	// Unusable describes the objects that may hold further records.
 	Unusable []archive.UnusableObject
+	// ShardDirectories is the result of listShardDirectories if the shard is a registry.
+	ShardDirectories []string
 }
 
 // addFailure records that the store may hold anything, unless err is nil.
@@ -86,7 +88,7 @@ func chooseHistory(candidates []History, store *StoreContent, request replica.Re
 	})
 	chosen, isAmbiguous := candidates[index], false
 	lost := store.listOwnerRecordsLost(chosen)
-	result := choice{index: index, unusable: joinErrorsAfter(store.Unusable, chosen.Position)}
+	result := choice{index: index, unusable: errors.Join(joinErrorsAfter(store.Unusable, chosen.Position), store.findUnlistedShards(chosen))}
 	for _, history := range lost {
 		result.lostPosition = max(result.lostPosition, history.Position)
 	}

@@ -110,7 +110,7 @@ func (d *decision) selectExtension(plan *Plan) error {
 		return extension.Position <= plan.Position && (extension.IsRegistryCopy || !extension.contradicts(local))
 	})
 	candidates := []History{local}
-	store := StoreContent{d.Store.OwnerEpoch, slices.Clone(d.Store.Histories), slices.Concat(plan.Local.Unusable, d.Store.Unusable)}
+	store := StoreContent{d.Store.OwnerEpoch, slices.Clone(d.Store.Histories), slices.Concat(plan.Local.Unusable, d.Store.Unusable), d.Store.ShardDirectories}
 	for _, extension := range extensions {
 		if candidates = append(candidates, extension.History); !extension.IsRegistryCopy {
 			store.Histories = append(store.Histories, extension.History)

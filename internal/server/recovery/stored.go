@@ -68,7 +68,11 @@ func (s *storedHistories) addUntilStable(ctx context.Context, location archive.L
 
 // addRegistryHistories verifies each registry at location from its genesis.
 func (s *storedHistories) addRegistryHistories(ctx context.Context, location archive.Location, trustedSets []entry.Hash) error {
-	return s.addUntilStable(ctx, location, func(found *storedHistories) error { return found.readRegistryHistories(ctx, location, trustedSets) })
+	// A shard that a running owner creates meanwhile is not among these.
+	directories, listingErr := listShardDirectories(ctx, location.Bucket)
+	s.ShardDirectories = directories
+	err := s.addUntilStable(ctx, location, func(found *storedHistories) error { return found.readRegistryHistories(ctx, location, trustedSets) })
+	return cmp.Or(err, listingErr)
 }
 
 func (s *storedHistories) readRegistryHistories(ctx context.Context, location archive.Location, trustedSets []entry.Hash) error {
