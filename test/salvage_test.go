@@ -169,6 +169,34 @@ func TestRecoverNamesAPeerWithLaterSalvagedRecords(t *testing.T) {
 	requireReceiptsInLog(t, cluster, receipts)
 }
 
+func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) {
+	t.Parallel()
+	const payload = "erased-payload"
+	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"`+payload+`"}`, "append", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	appendForReceipts(t, cluster, 10)
+	salvageLastReplica(t, cluster, true)
+	restoreOnNode(cluster, cluster.Nodes[1], directory)
+	cluster.MustStart(cluster.Nodes...)
+	headPath := filepath.Join(directory, "heads", "nl.rtm.head")
+	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store", "nl/rtm", "--head", headPath)
+	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	waitForProblem(t, cluster, "save this disk and replace it")
+	if result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s"); result.ExitCode == 0 {
+		t.Fatalf("expected a failure: %s", result)
+	}
+	var err error
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records"))) {
+		if bytes.Contains(testutil.Must(os.ReadFile(path)), []byte(payload)) {
+			err = fmt.Errorf("%s keeps the erased payload", path)
+		}
+	}
+	testutil.ExpectFailure(t, "keeps the erased payload", err)
+}
+
 // corruptRecordsOfKey invalidates the checksum of each record with key on process, which must be stopped.
 func corruptRecordsOfKey(t *testing.T, process *devcluster.Process, key string) {
 	t.Helper()
