@@ -23,7 +23,7 @@ type WriteMonitor struct {
 	spaceErrorAt time.Time
 }
 
-// RunWrite returns the result of write, which creates, writes or syncs a file.
+// RunWrite returns the result of write, which creates, writes or syncs a file. It waits for a free descriptor.
 func (m *WriteMonitor) RunWrite(write func() error) error {
 	startTime := time.Now()
 	m.mutex.Lock()
@@ -32,7 +32,7 @@ func (m *WriteMonitor) RunWrite(write func() error) error {
 	}
 	m.startTimes[&startTime] = struct{}{}
 	m.mutex.Unlock()
-	err := write()
+	err := RetryWithoutDescriptors(write)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if delete(m.startTimes, &startTime); IsSpaceError(err) {

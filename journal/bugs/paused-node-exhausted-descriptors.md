@@ -11,4 +11,6 @@
 **Tests.** `TestRequestsToASilentServerShareOneDial` counted 100 dials before. `TestRequestsBeyondTheStreamsOfAConnectionOpenAnother` shows that the limit does not bound the requests.
 
 **Cost.** After a partition, requests wait for the pending dial's next retransmission, or for its timeout of 20 s. Append streams and peer connections dial separately.
-A node whose descriptors are used up for another reason still exits when its write-ahead log needs one.
+
+**The exit itself** had a second cause: the write-ahead log, the segments and the index took a failed `open` for a failed write, which is fatal. All three now wait for a descriptor, through one function,
+and the node reports a stalled disk meanwhile. `TestLackOfDescriptorsOnlyDelaysWrites` was the expected failure. `TestNodeWithoutAFreeDescriptorResumesOnceItHasOne` lowers a real node's limit to 0, and failed before.

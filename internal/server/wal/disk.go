@@ -67,6 +67,21 @@ func (d systemDisk) syncDirectory() error { return fileutil.SyncDirectory(string
 
 func (d systemDisk) getFreeBytes() (int64, error) { return fileutil.GetFreeBytes(string(d)) }
 
+// waitingDisk waits for a free descriptor.
+type waitingDisk struct{ disk }
+
+func (d waitingDisk) openFile(name string) (file diskFile, err error) {
+	err = fileutil.RetryWithoutDescriptors(func() error {
+		file, err = d.disk.openFile(name)
+		return err
+	})
+	return file, err
+}
+
+func (d waitingDisk) syncDirectory() error {
+	return fileutil.RetryWithoutDescriptors(d.disk.syncDirectory)
+}
+
 // truncateFile durably cuts file at its endOffset.
 func truncateFile(d disk, file logFile) error {
 	handle, err := d.openFile(file.name.String())

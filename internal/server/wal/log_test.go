@@ -386,8 +386,7 @@ func TestLackOfDescriptorsOnlyDelaysWrites(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		d.setHook(nil)
-		err := <-startAppend(l, "later", true)
-		_ = l.Close() // It repeats err.
-		testutil.ExpectFailure(t, syscall.EMFILE.Error(), err)
+		testutil.RequireNoError(t, <-startAppend(l, "later", true))
+		testutil.RequireNoError(t, l.Close())
 	})
 }

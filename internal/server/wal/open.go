@@ -53,7 +53,7 @@ func openLog(d disk, options Options, replay ReplayFunc) (*Log, Report, error) {
 	if err := removeUnusedSpace(d, scan); err != nil {
 		return nil, Report{}, err
 	}
-	l := &Log{options: options, disk: d, stopped: make(chan struct{})}
+	l := &Log{options: options, disk: waitingDisk{d}, stopped: make(chan struct{})}
 	l.hasWork.L = &l.mutex
 	l.status = Status{LastSequence: scan.report.LastSequence, Bytes: scan.report.Bytes}
 	w := &writer{log: l, files: scan.files, last: scan.last, nextSequence: scan.report.LastSequence + 1, fileStartTime: time.Now()}

@@ -144,13 +144,16 @@ func (w *writer) writeBlocks(file *logFile, parts [][]byte) error {
 	}
 }
 
-func (w *writer) updateMarker(shouldCreate bool) (err error) {
+func (w *writer) updateMarker(shouldCreate bool) error {
 	if w.marker != nil {
 		w.marker.storeBatch(w.last)
 	} else if shouldCreate {
-		w.marker, err = createMarker(w.log.options.MarkerPath, w.getActiveFile().name.logID, w.last)
+		return fileutil.RetryWithoutDescriptors(func() (err error) {
+			w.marker, err = createMarker(w.log.options.MarkerPath, w.getActiveFile().name.logID, w.last)
+			return err
+		})
 	}
-	return err
+	return nil
 }
 
 func (w *writer) finishBatch(b *batch, err error) {
