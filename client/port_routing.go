@@ -233,6 +233,9 @@ func (c *Client) fenceMovedEntry(ctx context.Context, shard entry.ShardName, mov
 	result := c.confirmRefusal(ctx, shard, signedEntry{data: filler.Encode()}, false)
 	if result.Outcome == Saved {
 		return refusal
+	} else if entry.GetCode(result.Err) == entry.CodeWrongKey {
+		return Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeWrongKey, "an entry for %s was signed under grant %d of shard %s before that port opened, and a copy could still be saved there; "+
+			"upload with that grant's key, or revoke the grant", moved.forPort, header.Grant, shard)}
 	}
 	// If the grant has ended or the number is taken, the entry's next attempt gets that verdict, or its receipt.
 	return Result{Outcome: Unknown, Err: entry.Errorf(entry.CodeUnavailable, "shard %s did not save the filler of a moved entry: %v", shard, result.Err)}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -89,7 +90,15 @@ func TestOtherKeyUploadsAnEntryThatWasSignedForTheCountryShard(t *testing.T) {
 	}
 	f.MustRun("", "shard", "create", "NLAMS")
 	f.waitUntilOpen()
-	testutil.ExpectFailure(t, "did not save the filler of a moved entry: wrong_key", outbox.Upload(harness.NewContext(t), second, nil))
+	// Only the end of the first key's grant rules out that the country's shard still saves the signed copy.
+	if err := outbox.Upload(harness.NewContext(t), second, nil); entry.GetCode(err) != entry.CodeWrongKey || !strings.Contains(err.Error(), "revoke the grant") {
+		t.Fatalf("the upload returned %v, expected wrong_key with the advice to revoke the grant", err)
+	}
+	f.MustRun("", "revoke", "nl/*", "--public-key", formatKey(first))
+	testutil.RequireNoError(t, outbox.Upload(harness.NewContext(t), second, nil))
+	if shard := testutil.Must(outbox.GetResult([]byte("signed"))).Receipt.Shard; shard != port {
+		t.Errorf("the entry is saved in %q, expected %s", shard, port)
+	}
 }
 
 func TestPortRotatesAnUnusedKeyWithoutItsCountryShard(t *testing.T) {
