@@ -31,6 +31,9 @@ type Trust struct {
 	WitnessPolicy proof.WitnessPolicy
 	// AllowPortOnly accepts a port's HistoryFile that lacks the earlier events in its country's shard.
 	AllowPortOnly bool
+	// AllowUnprovedSigner accepts the proof of a revoke_key entry that lacks its signer's authority, as earlier releases
+	// wrote it. The file's registry must be below feature level 3.
+	AllowUnprovedSigner bool
 }
 
 // VerifyCosignatures applies the witness policy to head and returns the cosigners' names.

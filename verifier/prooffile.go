@@ -47,7 +47,7 @@ type ProvedEntry struct {
 	ChainHash entry.Hash
 	Entry     *entry.Entry
 	// Authority is the entry's grant and its ancestors as they were at the entry, ending with the
-	// root keys. It is empty unless HasProvedAuthority.
+	// root keys. It is empty unless HasProvedAuthority, or if Trust.AllowUnprovedSigner has accepted the file.
 	Authority []entry.GrantState
 	// CheckpointPosition is that of the checkpoint which shows that the grant was live.
 	CheckpointPosition uint64
@@ -61,10 +61,9 @@ type ProofResult struct {
 	Witnesses []string
 }
 
-// HasProvedAuthority reports whether the proof of an entry of kind derives its signer from the root keys, in a
-// file whose registry is at level. Files of lower levels have only the record of a revoke_key entry.
-func HasProvedAuthority(kind entry.Kind, level entry.FeatureLevel) bool {
-	return kind.NeedsGrant() || kind == entry.KindRevokeKey && level >= entry.FeatureLevelPrunedCreator
+// HasProvedAuthority reports whether the proof of an entry of kind derives its signer from the root keys.
+func HasProvedAuthority(kind entry.Kind) bool {
+	return kind.NeedsGrant() || kind == entry.KindRevokeKey
 }
 
 // FindProofGrant is GetProofGrant for e, the entry of record, in the state before the next checkpoint. For a
@@ -128,7 +127,8 @@ func (f *ProofFile) Verify(trust Trust) (*ProofResult, error) {
 		return nil, err
 	}
 	shard, _ := state.GetShard(f.Shard)
-	if result.ProvedEntry, err = f.Entry.verify(shard.ID, f.Head, state.GetFeatureLevel()); err != nil {
+	allowsUnprovedSigner := trust.AllowUnprovedSigner && state.GetFeatureLevel() < entry.FeatureLevelPrunedCreator
+	if result.ProvedEntry, err = f.Entry.verify(shard.ID, f.Head, allowsUnprovedSigner); err != nil {
 		return nil, err
 	}
 	cited := ListCitedTombstones(result.Entry, result.Position)
@@ -136,7 +136,7 @@ func (f *ProofFile) Verify(trust Trust) (*ProofResult, error) {
 		return nil, entry.Errorf(entry.CodeInvalidStub, "proof does not have exactly the tombstones %v that the entry's stubs cite", cited)
 	}
 	for i := range f.Tombstones {
-		tombstone, err := f.Tombstones[i].verify(shard.ID, f.Head, state.GetFeatureLevel())
+		tombstone, err := f.Tombstones[i].verify(shard.ID, f.Head, false)
 		if err != nil {
 			return nil, err
 		}
@@ -161,14 +161,14 @@ func CheckStubs(e *entry.Entry, position uint64, tombstone *entry.Tombstone, tom
 	return nil
 }
 
-func (p *EntryProof) verify(shardID entry.Hash, head proof.Head, level entry.FeatureLevel) (ProvedEntry, error) {
+func (p *EntryProof) verify(shardID entry.Hash, head proof.Head, allowsUnprovedSigner bool) (ProvedEntry, error) {
 	prepared, chainHash, err := VerifyRecord(shardID, p.Record, head)
 	if err != nil {
 		return ProvedEntry{}, err
 	}
 	shard, _, _ := proof.ParseOrigin(head.Origin) // The caller has verified head.
 	proved := ProvedEntry{Shard: shard, Position: p.Record.Position, Timestamp: p.Record.Timestamp, ChainHash: chainHash, Entry: &prepared.Entry}
-	if kind := prepared.Entry.Kind; !HasProvedAuthority(kind, level) {
+	if kind := prepared.Entry.Kind; !HasProvedAuthority(kind) || kind == entry.KindRevokeKey && allowsUnprovedSigner && len(p.Grants) == 0 {
 		if len(p.AuthorityRecords) > 0 || p.Checkpoint != nil || len(p.Grants) > 0 {
 			return ProvedEntry{}, newProofError("proof of a %s entry has authority records, a checkpoint or grants", kind)
 		}
@@ -196,7 +196,8 @@ func (p *EntryProof) verify(shardID entry.Hash, head proof.Head, level entry.Fea
 // bindRevocation returns a copy of a revoke_key entry that names the first of p.Grants as its grant.
 func (p *EntryProof) bindRevocation(prepared *Prepared) (*Prepared, error) {
 	if len(p.Grants) == 0 {
-		return nil, newProofError("proof of the revoke_key entry at position %d has no grant of its signer", p.Record.Position)
+		return nil, newProofError("proof of the revoke_key entry at position %d has no grant of its signer; prove it again, or check the rest of an earlier release's file "+
+			"with 'chainlog verify --allow-unproved-signer'", p.Record.Position)
 	}
 	grant, err := entry.DecodeGrantState(p.Grants[0].State)
 	if err != nil {

@@ -3,7 +3,6 @@ package verifier_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -22,8 +21,10 @@ type revocationProofVector struct {
 	Description string     `json:"description"`
 	RegistryID  entry.Hash `json:"registry_id"`
 	// Subjects are those of the proved authority. They are null for an invalid file.
-	Subjects []string            `json:"subjects"`
-	File     *verifier.ProofFile `json:"file"`
+	Subjects []string `json:"subjects"`
+	// NeedsUnprovedSigner marks a file that is valid only with Trust.AllowUnprovedSigner.
+	NeedsUnprovedSigner bool                `json:"needs_unproved_signer,omitempty"`
+	File                *verifier.ProofFile `json:"file"`
 }
 
 func TestRevocationProofDerivesItsSignerFromTheRootKeys(t *testing.T) {
@@ -33,18 +34,22 @@ func TestRevocationProofDerivesItsSignerFromTheRootKeys(t *testing.T) {
 		return testutil.Must(audit.BuildProof(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), position, false))
 	}
 	addVector := func(description string, log *logtest.Log, file *verifier.ProofFile, expected []string) {
-		var actual []string
-		result, err := file.Verify(audittest.NewTrust(log))
-		if err == nil {
-			actual = []string{}
-			for _, grant := range result.Authority {
-				actual = append(actual, grant.Subject)
+		needsUnprovedSigner := expected != nil && len(expected) == 0
+		for _, isAllowed := range []bool{false, true} {
+			var actual []string
+			trust := audittest.NewTrust(log)
+			trust.AllowUnprovedSigner = isAllowed
+			result, err := file.Verify(trust)
+			if err == nil {
+				for _, grant := range result.Authority {
+					actual = append(actual, grant.Subject)
+				}
+			}
+			if !slices.Equal(actual, expected) || (err == nil) != (expected != nil && (isAllowed || !needsUnprovedSigner)) {
+				t.Errorf("%s: with AllowUnprovedSigner %t, the authority is %q with the error %v, expected %q", description, isAllowed, actual, err, expected)
 			}
 		}
-		if !slices.Equal(actual, expected) || (err == nil) != (expected != nil) {
-			t.Errorf("%s: the authority is %q with the error %v, expected %q", description, actual, err, expected)
-		}
-		vectors = append(vectors, revocationProofVector{description, log.Country.Registry.ID, expected, file})
+		vectors = append(vectors, revocationProofVector{description, log.Country.Registry.ID, expected, needsUnprovedSigner, file})
 	}
 	appendRevocation := func(signer *logtest.Writer) uint64 {
 		signer.Log.AppendData(signer.SignRevocation(logtest.NewSigner("scanner").GetPublicKey()).Encode())
@@ -71,7 +76,11 @@ func TestRevocationProofDerivesItsSignerFromTheRootKeys(t *testing.T) {
 		addVector("a broker with "+test.description, log, file, nil)
 	}
 	log = logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
-	addVector("an operator at feature level 2", log, buildProof(log, appendRevocation(log.Admin)), []string{})
+	byOperator := appendRevocation(log.Admin)
+	released := &verifier.ProofFile{FileHeader: buildProof(log, entry.GenesisPosition).FileHeader, Head: log.GetHead(), Tombstones: []verifier.EntryProof{}}
+	released.Version, released.Entry.Record = 1, log.ProveRecord(byOperator, released.Head.Size)
+	addVector("an operator in the form of release 9733fbdfae7e", log, released, []string{})
+	addVector("an operator at feature level 2", log, buildProof(log, byOperator), []string{"admin", "root"})
 
 	built := append(testutil.Must(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *shouldWriteVectors {
@@ -89,9 +98,7 @@ func TestRevocationProofAtFeatureLevel2HasItsSignersAuthority(t *testing.T) {
 	position := log.GetPosition()
 	log.AppendCheckpoint()
 	file := testutil.Must(audit.BuildProof(t.Context(), audittest.NewSource(log), audittest.NewTrust(log), position, false))
-	var err error
 	if len(testutil.Must(file.Verify(audittest.NewTrust(log))).Authority) == 0 {
-		err = errors.New("the valid proof has no authority")
+		t.Error("the valid proof has no authority")
 	}
-	testutil.ExpectFailure(t, "the valid proof has no authority", err)
 }

@@ -24,6 +24,8 @@ type verifyFlags struct {
 	receiptPath string
 	key         string
 	isPortOnly  bool
+
+	allowsUnprovedSigner bool
 }
 
 func newVerifyCommand(app *application) *cobra.Command {
@@ -48,6 +50,7 @@ cluster's signed heads. To check one offline, pass it as --receipt with the proo
 	command.Flags().StringVar(&flags.receiptPath, "receipt", "", "also check that the proof matches a receipt in this `FILE`")
 	command.Flags().StringVar(&flags.key, "key", "", "also check that FILE is the history of this event `KEY`")
 	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "accept a port's history that lacks the earlier events in its country's shard")
+	command.Flags().BoolVar(&flags.allowsUnprovedSigner, "allow-unproved-signer", false, "accept an earlier release's proof of a 'revoke --public-key', which lacks its signer's authority")
 	flags.trust.addWitnessFlags(command.Flags())
 	return command
 }
@@ -91,6 +94,7 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	case verifier.FormatReceipt:
 		return app.verifyReceiptFile(data, trust, flags.receiptPath)
 	}
+	trust.AllowUnprovedSigner = flags.allowsUnprovedSigner
 	return app.verifyProof(data, trust, flags.receiptPath)
 }
 

@@ -6,9 +6,11 @@
 
 **Cause.** A `revoke_key` entry names no grant, and proofs treated each such kind like an unsigned entry.
 
-**Fix.** The prover selects a grant that the signer held at that position, and proves its path like that of any entry. Both verifiers require this in a file whose registry
-is at feature level 3. A file of level 2 keeps its form, with an empty authority: stored files must stay valid, and 9733fbdfae7e would call the new form forged.
+**Fix.** The prover selects a grant that the signer held at that position, and proves its path like that of any entry. Both verifiers require this.
 
-**Tests.** `TestRevocationProofDerivesItsSignerFromTheRootKeys`, and its vectors in TypeScript.
+A first fix did so only from feature level 3, for fear that 9733fbdfae7e would call the new form forged. But a file of level 2 now has version 2, which that release refuses as unsupported.
+Accepting the old form by default also let a forger cut the registry back to level 2. Like a history that lacks its predecessor, a stored file of that form is now accepted only on request.
 
-**Cost.** A format change at level 3, and a checkpoint for such a proof.
+**Tests.** `TestRevocationProofDerivesItsSignerFromTheRootKeys`, and its vectors in TypeScript. `TestRevocationProofAtFeatureLevel2HasItsSignersAuthority` was an expected failure.
+
+**Cost.** A format change, and a checkpoint for such a proof. A stored proof of a revocation needs `--allow-unproved-signer`.

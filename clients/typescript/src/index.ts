@@ -7,7 +7,7 @@ export type { Head, WitnessPolicy } from "./head.js";
 export { type HistoryEvent, type HistoryOptions, type VerifiedHistory, verifyHistory } from "./history.js";
 export { normalizeKey } from "./identifier.js";
 export { SigningKey } from "./keys.js";
-export { type ProvedEntry, type VerifiedProof, verifyForkEvidence, verifyProof } from "./proof.js";
+export { type ProofOptions, type ProvedEntry, type VerifiedProof, verifyForkEvidence, verifyProof } from "./proof.js";
 export { type Receipt, type VerifiedReceipt, verifyReceipt } from "./receipt.js";
 export type { DecodedRecord } from "./record.js";
 export type { Registry } from "./registry.js";

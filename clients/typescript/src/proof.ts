@@ -110,13 +110,21 @@ function verifyEntryProof(
   shard: Shard,
   head: Head,
   proof: z.infer<typeof entryProofSchema>,
-  featureLevel: number,
+  allowsUnprovedSigner = false,
 ): ProvedEntry {
   const record = verifyRecord(shard, head, proof.record);
   const { entry, position } = record;
   const verifier = new Verifier(createInitialState(shard.id), true);
-  const needsAuthority = needsGrant(entry.fields.kind) || (entry.fields.kind === "revoke_key" && featureLevel >= 3);
-  ensureProved(needsAuthority === "grants" in proof, `wrong members for the kind ${entry.fields.kind}`, position);
+  if (entry.fields.kind === "revoke_key") {
+    const detail = "the revocation has no grant of its signer; prove it again, or see allowUnprovedSigner";
+    ensureProved("grants" in proof || allowsUnprovedSigner, detail, position);
+  } else {
+    ensureProved(
+      needsGrant(entry.fields.kind) === "grants" in proof,
+      `wrong members for the kind ${entry.fields.kind}`,
+      position,
+    );
+  }
   if (!("grants" in proof)) {
     ensureProved(
       entry.fields.kind !== "inherit" || hasValidInheritedSignatures(entry.fields),
@@ -162,11 +170,17 @@ function verifyEntryProof(
   return { shard: shard.name, record: judged, authority };
 }
 
+/** The options of `verifyProof`. */
+export interface ProofOptions extends WitnessPolicy {
+  /** Accepts an earlier release's proof of a `revoke_key` entry, which lacks its signer's authority. */
+  allowUnprovedSigner?: boolean;
+}
+
 /** Verifies the text of a file from `chainlog prove`, with no network. */
-export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = {}): VerifiedProof {
+export function verifyProof(text: string, trust: Trust, options: ProofOptions = {}): VerifiedProof {
   const file = parseJson(text, proofSchema, "invalid_proof");
-  const { registry, shard, head } = verifyFileHead(trust, file, policy);
-  const proved = verifyEntryProof(shard, head, file.entry, registry.featureLevel);
+  const { registry, shard, head } = verifyFileHead(trust, file, options);
+  const proved = verifyEntryProof(shard, head, file.entry, options.allowUnprovedSigner && registry.featureLevel < 3);
   const { position } = proved.record;
 
   const claims = getErasureClaims(proved.record).filter(({ erasedBy }) => erasedBy !== position);
@@ -177,7 +191,7 @@ export function verifyProof(text: string, trust: Trust, policy: WitnessPolicy = 
     `tombstones are at [${given.join()}], expected [${cited.join()}]`,
     position,
   );
-  const tombstones = file.tombstones.map((proof) => verifyEntryProof(shard, head, proof, registry.featureLevel));
+  const tombstones = file.tombstones.map((proof) => verifyEntryProof(shard, head, proof));
   for (const { record } of tombstones) {
     checkErasureClaims(
       claims.filter(({ erasedBy }) => erasedBy === record.position),

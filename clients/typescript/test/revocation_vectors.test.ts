@@ -24,13 +24,22 @@ for (const topic of ["revocation", "backfill", "former_key"]) {
 
 const proofVectors = JSON.parse(
   readFileSync(new URL("../../../../testdata/revocation_proof_vectors.json", import.meta.url), "utf8"),
-) as { description: string; registry_id: string; subjects: string[] | null; file: unknown }[];
+) as {
+  description: string;
+  registry_id: string;
+  subjects: string[] | null;
+  needs_unproved_signer?: boolean;
+  file: unknown;
+}[];
 
-for (const { description, registry_id: registryId, subjects, file } of proofVectors) {
+for (const { description, registry_id: registryId, subjects, needs_unproved_signer, file } of proofVectors) {
   test(`the proof of a revocation by ${description} is ${subjects ? "valid" : "refused"}`, () => {
     const trust = new Map([["nl", decodeHex(registryId)]]);
-    const listSubjects = () => verifyProof(JSON.stringify(file), trust).authority.map(({ subject }) => subject);
-    if (subjects) assert.deepEqual(listSubjects(), subjects);
-    else assert.throws(listSubjects, { code: "invalid_proof" });
+    for (const allowUnprovedSigner of [false, true]) {
+      const listSubjects = () =>
+        verifyProof(JSON.stringify(file), trust, { allowUnprovedSigner }).authority.map(({ subject }) => subject);
+      if (subjects && (allowUnprovedSigner || !needs_unproved_signer)) assert.deepEqual(listSubjects(), subjects);
+      else assert.throws(listSubjects, { code: "invalid_proof" });
+    }
   });
 }

@@ -27,11 +27,7 @@ func BuildProof(ctx context.Context, source OnlineSource, trust verifier.Trust, 
 	if position == 0 || position > head.Size {
 		return nil, entry.Errorf(entry.CodeNotFound, "%s has positions 1 to %d, not %d", name, head.Size, position)
 	}
-	registryLog, err := source.GetRegistryLog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	builder := proofBuilder{source: source, shardID: shardID, head: head, level: entry.FeatureLevel(verifier.NewFileHeader(verifier.FormatProof, name, registryLog).Version)}
+	builder := proofBuilder{source: source, shardID: shardID, head: head}
 	file := &verifier.ProofFile{Tombstones: []verifier.EntryProof{}}
 	if err := builder.planFile(ctx, file, position); err != nil {
 		return nil, err
@@ -44,7 +40,8 @@ func BuildProof(ctx context.Context, source OnlineSource, trust verifier.Trust, 
 		record.Data, _ = entry.EraseEvents(shardID, record.Data, func(int, entry.KeyHash) uint64 { return position })
 	}
 	// The head may have advanced to a later replica set.
-	if registryLog, err = source.GetRegistryLog(ctx); err != nil {
+	registryLog, err := source.GetRegistryLog(ctx)
+	if err != nil {
 		return nil, err
 	}
 	file.FileHeader, file.Head = verifier.NewFileHeader(verifier.FormatProof, name, registryLog), builder.head
@@ -63,8 +60,6 @@ type proofBuilder struct {
 	source  OnlineSource
 	shardID entry.Hash
 	head    proof.Head
-	// level is the registry's feature level. Only the proof of a revoke_key entry depends on it.
-	level entry.FeatureLevel
 	// state is the verifier before the checkpoint that was used last. Entries are planned in
 	// ascending order, so no earlier one is needed again.
 	state *verifier.Verifier
@@ -100,7 +95,7 @@ func (b *proofBuilder) planEntry(ctx context.Context, planned *verifier.EntryPro
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeRejectedEntry, "entry at position %d is not valid: %v", position, err)
 	}
-	if !verifier.HasProvedAuthority(decoded.Kind, b.level) {
+	if !verifier.HasProvedAuthority(decoded.Kind) {
 		return decoded, nil
 	}
 	checkpointPosition, err := b.source.EnsureCheckpoint(ctx, position, b.head)
