@@ -57,6 +57,9 @@ func (v *Verifier) ListRotatedGrants() (rotated []entry.GrantState) {
 	return rotated
 }
 
+// GetEarliestExpiry returns the first timestamp at which one of ListGrants has expired, or 0 if none expires.
+func (v *Verifier) GetEarliestExpiry() int64 { return v.authority.GetEarliestExpiry() }
+
 func cloneGrants(grants []*Grant) []Grant {
 	clones := make([]Grant, len(grants))
 	for i, grant := range grants {

@@ -63,6 +63,8 @@ type State struct {
 	byKey    map[entry.PublicKey][]*Grant
 	// maxEncodedBytes is the sum of the grants' computeMaxBytes, and of their issuer keys.
 	maxEncodedBytes int64
+	// earliestExpiry is the lowest nonzero ExpiresAt of the grants, or 0.
+	earliestExpiry int64
 
 	// keyHistories is indexed by the grant's position. It is nil before a track_keys entry.
 	keyHistories map[uint64]*keyHistory
@@ -163,6 +165,7 @@ func (s *State) applyAction(grant *Grant, e *entry.Entry, position uint64) {
 func (s *State) addGrant(grant *Grant) {
 	s.grants[grant.Position], s.ordered = grant, append(s.ordered, grant)
 	s.maxEncodedBytes += grant.computeMaxBytes()
+	s.recordExpiry(grant)
 	if grant.Position != entry.RootGrant {
 		s.untrackedRotationCount += len(grant.Rotations)
 		grant.Issuers = s.listIssuers(s.grants[grant.Parent])
@@ -170,6 +173,15 @@ func (s *State) addGrant(grant *Grant) {
 		s.byKey[grant.PublicKey] = append(s.byKey[grant.PublicKey], grant)
 	}
 }
+
+func (s *State) recordExpiry(grant *Grant) {
+	if grant.ExpiresAt != 0 && (s.earliestExpiry == 0 || grant.ExpiresAt < s.earliestExpiry) {
+		s.earliestExpiry = grant.ExpiresAt
+	}
+}
+
+// GetEarliestExpiry returns the first timestamp at which an unpruned grant has expired, or 0 if none expires.
+func (s *State) GetEarliestExpiry() int64 { return s.earliestExpiry }
 
 // listIssuers returns the issuers of a child of parent.
 func (s *State) listIssuers(parent *Grant) []entry.Issuer {
@@ -209,8 +221,10 @@ func (s *State) PruneGrants(timestamp int64) {
 	// Each sibling list and key list is filtered once, however many of its grants have ended.
 	parents, keys := map[uint64]bool{}, map[entry.PublicKey]bool{}
 	hasEnded := func(grant *Grant) bool { return !grant.IsLive(timestamp) }
+	s.earliestExpiry = 0
 	s.ordered = slices.DeleteFunc(s.ordered, func(grant *Grant) bool {
 		if !hasEnded(grant) {
+			s.recordExpiry(grant)
 			return false
 		}
 		delete(s.grants, grant.Position)

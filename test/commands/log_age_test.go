@@ -43,6 +43,27 @@ func TestInitialLogAgeBackdatesOnlyNewShards(t *testing.T) {
 	}
 }
 
+func TestInitialLogAgeDelaysNoExpiry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ConfigureNode: func(config *node.Config) { config.InitialLogAge = node.Duration(48 * time.Hour) }})
+	ctx, signer := harness.NewContext(t), entry.GenerateSigner()
+	// The grant has expired by the nodes' clocks, and not by the time of the backdated log, which therefore accepts it.
+	grant := entry.Grant{PublicKey: signer.GetPublicKey(), Subject: "scanner", Permissions: entry.PermissionAppend, ExpiresAt: time.Now().Add(-time.Hour).UnixMicro()}
+	result := cluster.Client.Grant(ctx, "nl/rtm", grant)[0]
+	testutil.RequireNoError(t, result.Err)
+	// A confirmed head follows the leader's report of the applied grant.
+	testutil.Must(cluster.Client.GetConfirmedHead(ctx, "nl/rtm", result.Receipt.Position))
+
+	signed := entry.Entry{Kind: entry.KindEvents, Grant: result.Receipt.Position, Sequence: 1}
+	signed.Sign(testutil.Must(cluster.Client.GetShardID(ctx, "nl/rtm")), signer)
+	testutil.RequireCode(t, cluster.Client.SubmitNew(ctx, "nl/rtm", signed.Encode())[0].Err, entry.CodeGrantExpired)
+	cluster.MustRun(`{"key":"box","type":"scanned"}`, "append", "nl/rtm")
+	state := testutil.Must(cluster.Client.GetVerifier(ctx, "nl/rtm"))
+	if _, isLive := state.FindLiveGrant(result.Receipt.Position); isLive {
+		t.Errorf("verifiers and views take the grant as live at the log time %s", entry.FormatTimestamp(state.GetTimestamp()))
+	}
+}
+
 func TestInitialLogAgeOfOneNodeBackdatesNoShard(t *testing.T) {
 	t.Parallel()
 	minTime := time.Now().Add(-time.Hour)

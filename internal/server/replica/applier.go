@@ -81,8 +81,10 @@ type Progress struct {
 	checkpointDueAt int64
 	// idleCheckpointDueAt is the timestamp from which the leader requests a checkpoint, or 0.
 	idleCheckpointDueAt int64
-	epochNumber         uint64
-	replay              *deferredReplay
+	// earliestExpiry is that of the applied grants, or 0.
+	earliestExpiry int64
+	epochNumber    uint64
+	replay         *deferredReplay
 }
 
 // Result answers a Submission or a checkpoint request.
@@ -201,7 +203,7 @@ func (a *Applier) Apply(batch Batch) Applied {
 		Position: v.GetPosition(), ChainHash: v.GetChainHash(), Root: cmp.Or(applied.Root, a.point.Root),
 		id: batch.id, membership: batch.membership, minTimestamp: minTimestamp,
 	}
-	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime(), epochNumber: v.GetEpochNumber(), replay: batch.replay}
+	applied.Progress = Progress{point: a.point, checkpointDueAt: a.findCheckpointDueTime(), earliestExpiry: v.GetEarliestExpiry(), epochNumber: v.GetEpochNumber(), replay: batch.replay}
 	if v.GetPosition() != 0 && !v.GetShardName().IsRegistry() {
 		applied.Progress.idleCheckpointDueAt = a.idleIntervalStart + IdleCheckpointInterval.Microseconds()
 	}

@@ -44,9 +44,10 @@ type applyPipeline struct {
 	writtenCommit, commitSequence, durableCommit uint64
 	// recoveredIndex is the commit index that the WAL held at the start.
 	recoveredIndex uint64
-	// epochNumber, checkpointDueAt and idleCheckpointDueAt are those of the latest Progress.
+	// epochNumber, checkpointDueAt, idleCheckpointDueAt and earliestExpiry are those of the latest Progress.
 	epochNumber                          uint64
 	checkpointDueAt, idleCheckpointDueAt int64
+	earliestExpiry                       int64
 	// expiringIndex is released from memory at expiresAt.
 	expiringIndex uint64
 	expiresAt     time.Duration
@@ -174,7 +175,7 @@ func (s *localState) emitBatch(batch Batch) {
 func (r *Replica) ReportApplied(progress Progress) {
 	r.applied, r.isAppliedUnstored = progress.point, true
 	r.pipeline.checkpointDueAt, r.pipeline.idleCheckpointDueAt = progress.checkpointDueAt, progress.idleCheckpointDueAt
-	r.pipeline.epochNumber = progress.epochNumber
+	r.pipeline.epochNumber, r.pipeline.earliestExpiry = progress.epochNumber, progress.earliestExpiry
 	r.pipeline.outstandingCount--
 	if replay := progress.replay; replay != nil {
 		if r.pipeline.replayedRoots == nil {

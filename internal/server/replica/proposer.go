@@ -232,10 +232,14 @@ func (r *Replica) propose(bundles []*bundle, checkpointTags []any) bool {
 	return true
 }
 
-// subtractInitialAge returns timestamp minus Config.InitialLogAge, unless the log's time is later than that.
+// subtractInitialAge returns timestamp minus Config.InitialLogAge, unless the log's time is later than that,
+// or a grant has expired at timestamp.
 // Like a wrong clock, the setting of a minority of nodes has no effect.
 func (r *Replica) subtractInitialAge(timestamp int64) int64 {
 	age := r.config.InitialLogAge.Microseconds()
+	if expiry := r.pipeline.earliestExpiry; expiry != 0 && expiry <= timestamp {
+		return timestamp
+	}
 	// Half of the age tolerates clocks that step back.
 	if age == 0 || max(r.pipeline.idleCheckpointDueAt-IdleCheckpointInterval.Microseconds(), r.log.findLastTimestamp()) > timestamp-age/2 ||
 		!r.config.Monitor.hasMajorityWithLogAge(r.config.Placement.listNodes(), r.config.InitialLogAge) {
