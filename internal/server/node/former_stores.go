@@ -64,7 +64,7 @@ func (n *Node) runFormerStoreChecks(ctx context.Context) error {
 	var checkedAt time.Time
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, objectRecheckInterval) {
 		paths, err := n.listFormerStores()
-		if !slices.Equal(paths, checkedPaths) || time.Since(checkedAt) > n.env.ErasureDeadline/compaction.CyclesPerDeadline {
+		if !slices.Equal(paths, checkedPaths) || time.Since(checkedAt) > time.Duration(n.config.ErasureDeadline)/compaction.CyclesPerDeadline {
 			n.health.recordProblem(n.logger, problemStoreReplaced, n.checkFormerStores(ctx, storage.ShardsDirectory+"/", storage.TailsDirectory+"/"))
 			checkedPaths, checkedAt = paths, time.Now()
 		}
