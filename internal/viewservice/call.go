@@ -27,6 +27,8 @@ type Client struct {
 	Timeout time.Duration
 	// services maps a viewShard to its authenticated apiconnect.ViewServiceClient. Idle connections close by themselves.
 	services sync.Map
+	// maxRowsBytes, unless 0, replaces maxRowsResponseBytes.
+	maxRowsBytes int
 }
 
 type viewShard struct {
@@ -96,7 +98,7 @@ func (c *Client) getService(ctx context.Context, address string, shard entry.Sha
 		return nil, err
 	}
 	target := transport.Target{Address: address, PublicKey: key}
-	service := newServiceClient(transport.NewHTTPClient(c.Log.GetCertificate(), target), target.GetURL())
+	service := newServiceClient(transport.NewHTTPClient(c.Log.GetCertificate(), target), target.GetURL(), c.maxRowsBytes)
 	c.services.Store(viewShard{address, shard}, service)
 	return service, nil
 }

@@ -1,6 +1,7 @@
 package viewservice
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -22,10 +23,10 @@ type serviceClient struct {
 	rows apiconnect.ViewServiceClient
 }
 
-func newServiceClient(httpClient *http.Client, baseURL string) apiconnect.ViewServiceClient {
+func newServiceClient(httpClient *http.Client, baseURL string, maxRowsBytes int) apiconnect.ViewServiceClient {
 	return serviceClient{
 		transport.NewViewClient(httpClient, baseURL),
-		apiconnect.NewViewServiceClient(httpClient, baseURL, transport.ClientOptions, connect.WithReadMaxBytes(maxRowsResponseBytes)),
+		apiconnect.NewViewServiceClient(httpClient, baseURL, transport.ClientOptions, connect.WithReadMaxBytes(cmp.Or(maxRowsBytes, maxRowsResponseBytes))),
 	}
 }
 

@@ -3,6 +3,7 @@ package viewservice
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/custody"
@@ -32,4 +33,18 @@ func TestRowAboveTheLimitOfOtherMessagesIsServed(t *testing.T) {
 	if testutil.RequireNoError(t, err); len(rows.Rows[0].ChildKeys) != childCount {
 		t.Errorf("the row has %d children, expected %d", len(rows.Rows[0].ChildKeys), childCount)
 	}
+}
+
+// A row of maxRowsResponseBytes would need too much memory, so the test lowers that limit.
+func TestRowAboveTheLimitOfOneResponseIsServed(t *testing.T) {
+	t.Parallel()
+	const maxRowsBytes = 4096
+	cluster := fakecluster.Start(t, 1)
+	reader := startReader(t, cluster, cluster.CreateShard("nl/ams"), "GetRows", func(v *view.View) *view.View { return v })
+	reader.Source.(Source).Client.maxRowsBytes = maxRowsBytes
+	cluster.Log.Admin.AppendEvent("scan", "small", "{}")
+	position := cluster.Log.Admin.AppendEvent("scan", "large", strings.Repeat("x", maxRowsBytes))
+	testutil.Must(reader.Source.ReadRows(t.Context(), &custody.Query{Shard: "nl/rtm", MinPosition: position}, []string{"small"}, false, false))
+	_, err := reader.Source.ReadRows(t.Context(), &custody.Query{Shard: "nl/rtm", MinPosition: position}, []string{"large"}, false, false)
+	testutil.ExpectFailure(t, "larger than configured max 4096", err)
 }

@@ -16,4 +16,6 @@ reported conditions that the country's shard had refused as `unavailable`.
 **Still open**, each with an expected failure:
 
 - `TestPortsConditionCoversAConcurrentEventOfTheCountryShard`. The shards have no common order, so each append to the country's shard would have to wait for every port.
+  A check at the port's admission or after its receipt only moves the interval. Every condition of a port with a predecessor has it, so a refusal would refuse them all.
+  The missed event is concurrent with the append, and the port's release does not lift it, so the result is that of the release followed by the hold.
 - `TestCopyOfAProposalFileIsNotRefusedWhileItsOriginalCanBeSaved`. It needs attempts that lapse, which is a new format.

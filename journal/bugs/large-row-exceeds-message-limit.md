@@ -11,4 +11,5 @@ Stateless parts would reduce the row again for each, and start over whenever a b
 
 **Test.** `TestRowAboveTheLimitOfOtherMessagesIsServed`.
 
-**Cost.** Such a response counts against its caller's budget in the view until it is sent. A program of your own that calls `GetRows` must raise its limit. A row of over 2 GiB, about 20 million packings of one key, still fails.
+**Cost.** Such a response counts against its caller's budget in the view until it is sent. A program of your own that calls `GetRows` must raise its limit. A row of over 2 GiB, about 20 million packings of one key, still fails;
+`TestRowAboveTheLimitOfOneResponseIsServed` shows that with a lower limit, and is expected to fail.

@@ -1,0 +1,12 @@
+# A copy from c66c6c6 can equal its correction (open)
+
+**Found by** a model's review of error declarations; it is a known issue.
+
+**Symptom.** A correction changes only the transactions, lots or queries of an event's other keys. The holder of a key whose copies c66c6c6 narrowed is then unknown, or its correction stays withdrawn.
+
+**Cause.** That release removed those elements and added no hash of them, so the two copies have the same bytes. Only the payload under the event's first key differs.
+
+**Options, none built.** A query could read that payload from the copy's entry. But a row would then depend on another key's event: erasing that key would have to reduce every such row again, `holdings` would need
+the same reads, and a large event has its first payload in another entry. Once that payload is erased, no node has the fact. Appending the correction with an `eventID` repairs the row.
+
+**Test.** `TestStoredCorrectionOfOnlyTheTransactionsNamesTheHolder`, which is expected to fail.
