@@ -146,7 +146,13 @@ func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, po
 	if err != nil {
 		return nil, err
 	}
-	return c.planTombstones(ctx, shard, removable, ListEventTargets(shardID, &record, index, record.Entry.Events[index].Key))
+	key := record.Entry.Events[index].Key
+	targets := ListEventTargets(shardID, &record, index, key)
+	tombstones, err := c.planTombstones(ctx, shard, removable, targets)
+	if len(targets) > 1 {
+		setHoldKeys(tombstones, map[entry.Target][]byte{targets[1]: key})
+	}
+	return tombstones, err
 }
 
 func (c *Client) planTombstones(ctx context.Context, shard entry.ShardName, removable RemovableHolds, targets []entry.Target) ([]entry.Entry, error) {

@@ -68,7 +68,7 @@ func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events 
 		}
 		eventsByPosition[event.Position] = append(eventsByPosition[event.Position], event)
 	}
-	positions := slices.Sorted(maps.Keys(eventsByPosition))
+	positions, holdKeys := slices.Sorted(maps.Keys(eventsByPosition)), map[entry.Target][]byte{}
 	for record, err := range c.StreamRecords(ctx, shard, positions) {
 		if err != nil {
 			return ErasurePlan{}, err
@@ -82,13 +82,18 @@ func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events 
 				key := cmp.Or(string(record.Entry.Events[target.Index].Key), event.Key)
 				match := ErasureMatch{target: target, holdReferences: ListEventTargets(shardID, &record, target.Index, []byte(key))[1:]}
 				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, match)
+				for _, reference := range match.holdReferences {
+					holdKeys[reference] = []byte(key)
+				}
 			}
 		}
 	}
 	err = s.scanPositions(ctx, positions)
 	// At even indexes, no pair of targets spans two tombstones.
 	slices.SortStableFunc(s.matches, func(a, b ErasureMatch) int { return len(b.holdReferences) - len(a.holdReferences) })
-	return s.buildPlan(), err
+	plan := s.buildPlan()
+	plan.holdKeys = holdKeys
+	return plan, err
 }
 
 // resolveTarget returns the event of record that reference names, if it agrees with all that reference says about it.

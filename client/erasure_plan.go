@@ -53,6 +53,8 @@ type ErasurePlan struct {
 	SpellingErr error
 	// searchedPosition is the last position that the other fields reflect.
 	searchedPosition uint64
+	// holdKeys maps each hold reference in Targets to the stored key of its event.
+	holdKeys map[entry.Target][]byte
 	// Tombstones cover Targets, on the condition that Holds is still complete.
 	Tombstones []entry.Entry
 	// check is shared by the plans of one request. It is nil if the request may remove all holds.

@@ -69,6 +69,7 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 		if erasure := getErasureCondition(content); erasure != nil {
 			signed[index].condition = &signedCondition{erasure: erasure}
 		}
+		signed[index].condition = addHoldKeys(signed[index].condition, content)
 	}
 	submitPart := func(part []signedEntry) []Result {
 		return c.submitEntries(ctx, shard, part, slices.Repeat([]bool{mayHaveCopies}, len(part)), false)

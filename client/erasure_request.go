@@ -130,15 +130,15 @@ func addHolds(ctx context.Context, check *holdCheck, plans []ErasurePlan) (searc
 		for index := range plan.Matches {
 			plan.Matches[index].OpenHolds = names[plan.Matches[index].target]
 		}
+		var err error
 		if check.removable.hasAll() {
 			plan.Tombstones = entry.NewTombstones(plan.Targets)
-			continue
-		}
-		var err error
-		if plan.Tombstones, err = check.newTombstones(ctx, plan.Shard, plan.Targets, plan.searchedPosition, report); err != nil {
+		} else if plan.Tombstones, err = check.newTombstones(ctx, plan.Shard, plan.Targets, plan.searchedPosition, report); err != nil {
 			return err
+		} else {
+			plan.check = check
 		}
-		plan.check = check
+		setHoldKeys(plan.Tombstones, plan.holdKeys)
 	}
 	return nil
 }

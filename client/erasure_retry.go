@@ -96,7 +96,7 @@ func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.
 		partSize = getHalfSize(tombstone.Targets)
 	}
 	for targets := range slices.Chunk(tombstone.Targets, partSize) {
-		part := &entry.Tombstone{Targets: targets, Condition: tombstone.Condition}
+		part := &entry.Tombstone{Targets: targets, Condition: tombstone.Condition, HoldKeys: tombstone.HoldKeys}
 		r.waitToSend(ctx, part)
 		hasTargetEvent, err := r.renewCondition(ctx, part, len(targets) < len(tombstone.Targets))
 		// A container's events cause no bisection: they can fail every part, down to single targets.

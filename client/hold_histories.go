@@ -235,13 +235,7 @@ func (c *Client) findUnlistedRows(ctx context.Context, shard entry.ShardName, li
 	}
 	for link, targets := range references {
 		for _, target := range targets {
-			record, err := c.GetRecord(ctx, shard, target.Position)
-			if err != nil {
-				return nil, err
-			}
-			if record.Rejected == nil && target.Index < len(record.Entry.Events) && isErasedHold(&record.Entry.Events[target.Index]) {
-				requests = append(requests, rowRequest{keyHash: record.Entry.Events[target.Index].KeyHash, key: link})
-			}
+			requests = append(requests, rowRequest{keyHash: target.KeyHash, key: link})
 		}
 	}
 	for part := range slices.Chunk(links, proof.MaxSelectorKeys) {

@@ -15,11 +15,15 @@ import (
 // A row whose events are all erased has no key, so a view cannot tell that it is an unlisted spelling of a shipment.
 // The tombstone of a hold records that. For one without such a reference, only the replicas' postings do.
 
-// addKeylessHolds adds the open holds of such rows to the row of each of links.
-func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View, links []string) error {
-	if len(links) == 0 {
+// addKeylessHolds adds the open holds of such rows to the row of each of keylessHoldLinks.
+func (s *rowSet) addKeylessHolds(ctx context.Context, v *view.View) error {
+	if len(s.keylessHoldLinks) == 0 || v.GetClient() == nil {
 		return nil
 	}
+	if mayHaveSpellings, err := v.GetClient().MayHaveUnlistedSpellings(ctx, s.shard); err != nil || !mayHaveSpellings {
+		return err
+	}
+	links := slices.Compact(slices.Sorted(slices.Values(s.keylessHoldLinks)))
 	references, err := v.GetClient().FindHoldReferences(ctx, s.shard, links)
 	if err != nil {
 		return err
@@ -85,7 +89,7 @@ func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string
 			}
 			hold := Hold{Name: name, Position: record.Position, Time: rules.ConvertTime(record.Timestamp), Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers}
 			isOpen, err := s.isOpenInKeylessRow(ctx, v, event.KeyHash, &hold)
-			isReferenced := slices.ContainsFunc(references, func(target entry.Target) bool { return target.Position == record.Position && target.Index == index })
+			isReferenced := slices.Contains(references, entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index})
 			if isOpen && event.IsStub() && !isReferenced {
 				isOpen, err = logClient.IsErasedHoldOf(ctx, s.shard, link, &record, index)
 			}

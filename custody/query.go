@@ -146,6 +146,10 @@ func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 				return []StoredRows{rows.listRows(keys)}, nil
 			})
 		})
+		// Only the answer of GetShipment has holds.
+		if err == nil && options.followsQuantities {
+			err = rows.addKeylessHolds(ctx, v)
+		}
 		if err != nil || !rows.isFromHistory {
 			return merger, rows, err
 		}

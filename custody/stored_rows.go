@@ -89,9 +89,8 @@ func readCurrentRows(ctx context.Context, v *view.View, shard entry.ShardName, k
 		subscription.stopScan()
 		err = rows.addUnlinkedChildren(ctx, v, subscription.unlinkedKeys)
 	}
-	if err == nil && len(rows.keylessHoldLinks) != 0 && v.GetClient() != nil && !options.ListsChildren {
-		slices.Sort(rows.keylessHoldLinks)
-		err = rows.addKeylessHolds(ctx, v, slices.Compact(rows.keylessHoldLinks))
+	if err == nil && !options.ListsChildren {
+		err = rows.addKeylessHolds(ctx, v)
 	}
 	if err == nil && rows.isFromHistory {
 		listLeadingRows(keys[:keyCount], func(string) {})

@@ -12,6 +12,8 @@ type Tombstone struct {
 	Targets []Target `json:"targets"`
 	// Condition, if not nil, is sent beside the entry. It is neither encoded, signed nor stored.
 	Condition *ErasureCondition `json:"-"`
+	// HoldKeys are the stored keys of the events that Targets has hold references to. They are sent like Condition, and prove those references.
+	HoldKeys [][]byte `json:"-"`
 }
 
 // MaxWatchedKeys limits ErasureCondition.WatchedKeyHashes.
@@ -127,4 +129,21 @@ func ScanEvents(data []byte, visit func(index int, event Event, start, end int))
 		return newDecodeError(err)
 	}
 	return nil
+}
+
+// EventAddress is the position of an entry, and the index of an event in it.
+type EventAddress struct {
+	Position uint64
+	Index    int
+}
+
+// GroupEventTargets returns the distinct key hashes of the targets of each single event. Only a hold reference makes them several.
+func (t *Tombstone) GroupEventTargets() map[EventAddress][]KeyHash {
+	groups := map[EventAddress][]KeyHash{}
+	for _, target := range t.Targets {
+		if address := (EventAddress{target.Position, target.Index}); target.Position != 0 && !slices.Contains(groups[address], target.KeyHash) {
+			groups[address] = append(groups[address], target.KeyHash)
+		}
+	}
+	return groups
 }

@@ -74,3 +74,9 @@ func HashHoldReference(shardID entry.Hash, canonicalKey string) entry.KeyHash {
 	sum := codec.HashTagged("chainlog hold reference\x00", append(shardID[:], canonicalKey...))
 	return entry.KeyHash(sum[:])
 }
+
+// HashHoldTargets returns the key hash of key, and its HashHoldReference. It reports false unless key is an unlisted spelling.
+func HashHoldTargets(shardID entry.Hash, key []byte) (keyHash, reference entry.KeyHash, isUnlisted bool) {
+	link, isUnlisted := NormalizeUnlisted(key)
+	return entry.HashKey(shardID, key), HashHoldReference(shardID, link), isUnlisted
+}

@@ -13,7 +13,12 @@ func (s *State) GetFeatureLevel() entry.FeatureLevel {
 
 // IsUpgraded reports whether an entry after the genesis has raised the feature level from entry.FeatureLevelInitial.
 // Only then can the shards have entries that were admitted at that level.
-func (s *State) IsUpgraded() bool { return s.isUpgraded }
+func (s *State) IsUpgraded() bool { return s.upgradePosition > entry.GenesisPosition }
+
+// MayHaveUnlistedSpellings reports whether shard can have admitted events at entry.FeatureLevelInitial, which takes any spelling of a key.
+func (s *State) MayHaveUnlistedSpellings(shard entry.ShardName) bool {
+	return s.GetFeatureLevel() == entry.FeatureLevelInitial || s.IsUpgraded() && s.shards[shard].CreatedAt <= s.upgradePosition
+}
 
 // RequireFeatureLevel returns CodeUnsupportedVersion if the country is below level. operation names what needs it.
 func (s *State) RequireFeatureLevel(level entry.FeatureLevel, operation string) error {
@@ -29,7 +34,7 @@ func (s *State) setFeatureLevel(level entry.FeatureLevel) error {
 		return fmt.Errorf("feature level %d is not above the current level %d", level, s.GetFeatureLevel())
 	}
 	if s.GetFeatureLevel() == entry.FeatureLevelInitial {
-		s.isUpgraded = s.position > entry.GenesisPosition
+		s.upgradePosition = s.position
 	}
 	s.featureLevel = level
 	return nil

@@ -84,7 +84,8 @@ type State struct {
 	witnesses    map[string]entry.Witness
 	networks     []netip.Prefix
 	featureLevel entry.FeatureLevel
-	isUpgraded   bool
+	// upgradePosition is that of the entry that raised featureLevel from entry.FeatureLevelInitial, or 0.
+	upgradePosition uint64
 	// endorsements start with that of the genesis.
 	endorsements []endorsement
 	epochs       []entry.Epoch

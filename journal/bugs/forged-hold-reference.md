@@ -1,13 +1,21 @@
-# A key with `erase` can forge a hold reference (open)
+# A key with `erase` can forge a hold reference
 
 **Found by** a model-run design review, and confirmed by an independent model-run test on real processes.
 
-**Symptom.** A tombstone with a reference from an erased hold to an unrelated GS1 identifier makes `get` show that hold on it. It lifts no hold.
+**Symptom.** A tombstone with a reference from an erased hold to an unrelated GS1 identifier made `get` show that hold on it. It lifts no hold.
 
-**Cause.** A reference is its signer's claim. The stored key that would prove it is what the tombstone erases.
+**Cause.** A reference was its signer's claim. The stored key that would prove it is what the tombstone erases.
 
-**Options, none built.** A reader could require the replicas' postings, but references exist for the holds that have none, and those holds would disappear. A replica could compare the reference with the event when it
-admits the tombstone, but an erasure must work while that record is unreadable, and a reference may be added to a stub later. A fix needs the spelling as evidence outside the signed entry,
-and a rule that readers ignore new references without that check.
+**Fix.** The writer sends that key beside the entry, like a condition. From feature level 3, a replica admits two targets for one event only if they are the key's hash and its reference.
+That needs no record, so an erasure still works while the store is down, and for a stub. Readers count a reference only beside a target that matches the event, as every release has written it.
+In a shard that never was at level 1 they count none, since it has no unlisted spelling. The root keys need no proof: they sign offline, and could open any hold.
 
-**Test.** `TestForgedHoldReferencePutsNoShipmentOnHold`, which is expected to fail.
+A reader cannot require the replicas' postings instead, since references exist for the holds that have none.
+
+**Tests.** `TestForgedHoldReferencePutsNoShipmentOnHold` was the expected failure, and now tries five forms. `TestHoldReferenceCountsInNoShardWithoutUnlistedSpellings` also fails without the fix.
+`TestHoldReferenceOfEachPlannerIsAcceptedAtTheLatestFeatureLevel` covers the true ones.
+
+**Cost.** The field `hold_keys` in an append request. A program that builds such a tombstone itself must fill it. A replica groups the targets of each tombstone once.
+
+**Still open.** In a shard from level 1, a pair that was saved below level 3 counts unchecked (`TestForgedHoldReferenceAtTheFirstFeatureLevelPutsNoShipmentOnHold`). 9733fbd sends no key, so the nodes must admit its
+pairs until `upgrade finalize`, and afterwards nobody has the key that could refute one. A release of the shipment lifts such a hold.

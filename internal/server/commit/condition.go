@@ -20,6 +20,8 @@ type requestEntries struct {
 	// conditions is nil, or parallel to encodings.
 	conditions []*replica.Condition
 	forPort    entry.ShardName
+	// holdKeys has the hold_keys of the entries with any, by index.
+	holdKeys map[int][][]byte
 }
 
 // newRequestEntries takes the two lists and the for_port of an api.AppendRequest.
@@ -34,13 +36,18 @@ func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry, 
 	case len(encodings) > 0:
 		return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "an append request has both entries and conditional_entries; put all into conditional_entries")
 	}
-	entries := requestEntries{make([][]byte, len(conditional)), make([]*replica.Condition, len(conditional)), forPort}
+	entries := requestEntries{encodings: make([][]byte, len(conditional)), conditions: make([]*replica.Condition, len(conditional)), holdKeys: map[int][][]byte{}, forPort: forPort}
 	for i, message := range conditional {
 		condition, err := decodeCondition(message)
 		if err != nil {
 			return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "entry %d: %v", i, err)
 		}
 		entries.encodings[i], entries.conditions[i] = message.GetEntry(), condition
+		if holdKeys := message.GetHoldKeys(); len(holdKeys) > entry.MaxTargets/2 || slices.ContainsFunc(holdKeys, func(key []byte) bool { return len(key) > entry.MaxKeyBytes }) {
+			return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "entry %d: hold_keys exceeds %d keys of %d bytes", i, entry.MaxTargets/2, entry.MaxKeyBytes)
+		} else if len(holdKeys) != 0 {
+			entries.holdKeys[i] = holdKeys
+		}
 	}
 	return entries, nil
 }
