@@ -46,7 +46,7 @@ The review found one more gap: a start from a checkpoint never required a checkp
 with the true hashes and invented grants would have passed.
 
 Left open: a malicious leader can state the root of an invented history, with an invented tombstone. A stub in the true
-part of that history then stays on the one replica until its next scrub. It cannot spread.
+part of that history then stays on the one replica until its next scrub. It cannot spread. [Fixed since](bugs/catch-up-stored-a-stub-of-an-unauthorized-tombstone.md).
 
 ## Evidence
 

@@ -50,6 +50,8 @@ type CatchUp struct {
 	// MinCompletePeers is the number of Peers that must hold the whole history through Target before Run
 	// starts from a checkpoint. Until then it replays, unless the next record is in an object that a majority has confirmed.
 	MinCompletePeers int
+	// Lookahead may be nil. Passing that of a failed Run saves its work.
+	Lookahead *Lookahead
 	// StoreBatch receives the replayed records.
 	StoreBatch func(batch.Verified) error
 	Logger     *slog.Logger
@@ -58,9 +60,12 @@ type CatchUp struct {
 // Run advances state over the records that it replays, and returns the verifier at the target. If hasSkipped, it left out
 // records, and the caller must backfill.
 //
-// A stub is accepted only if its tombstone is at or below the target. If every peer has compacted a
+// A stub is accepted only if its tombstone is valid, and at or below the target. If every peer has compacted a
 // later one, Run fails, and succeeds with the leader's next target.
 func (c CatchUp) Run(ctx context.Context, state *verifier.Verifier) (_ *verifier.Verifier, hasSkipped bool, _ error) {
+	if c.Lookahead == nil {
+		c.Lookahead = new(Lookahead)
+	}
 	for state.GetPosition() < c.Target.Size && c.shouldSkip(ctx, state.GetPosition()) {
 		if c.isNextRecordEvicted(ctx, state.GetPosition()) || c.hasCompletePeers(ctx, state.GetShardID()) {
 			if skipped, err := c.skipRecords(ctx, state); skipped != nil || err != nil {
@@ -161,7 +166,16 @@ func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *v
 }
 
 func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier, last uint64) error {
-	for verified, err := range c.newCopies(state).NewReader().Advance(ctx, state, last) {
+	copies := c.newCopies(state)
+	reader := copies.NewReader()
+	checkCoverage := reader.CheckStubs
+	reader.CheckStubs = func(ctx context.Context, records []batch.Record) error {
+		if err := checkCoverage(ctx, records); err != nil {
+			return err
+		}
+		return c.Lookahead.checkVerdictsThrough(ctx, copies, state, slices.Max(batch.ListCitedPositions(records)))
+	}
+	for verified, err := range reader.Advance(ctx, state, last) {
 		if err == nil {
 			err = checkVerdicts(verified)
 		}

@@ -87,6 +87,33 @@ func TestCatchUpRefusesAStubWithoutATombstoneAndAsksAnotherPeer(t *testing.T) {
 	}
 }
 
+func TestCatchUpStoresNoStubOfAnUnauthorizedTombstone(t *testing.T) {
+	log, lookahead := newTestLog(t), new(Lookahead)
+	runCatchUp := func(history *logtest.Log, peer batch.Copy) (stubCount int, err error) {
+		catchUp := CatchUp{Target: history.GetHead(), Peers: []Peer{testPeer{Copy: peer}}, MaxReplayedRecords: math.MaxUint64, Lookahead: lookahead, Logger: discardLogger}
+		catchUp.StoreBatch = func(verified batch.Verified) error {
+			stubCount += len(batch.ListCitedPositions(verified.GetRecords()))
+			return nil
+		}
+		_, _, err = catchUp.Run(t.Context(), verifier.New(log.ID))
+		return stubCount, err
+	}
+	// A faulty leader states the root of a history in which a key without a grant erases the kept event.
+	invented := log.Fork(log.checkpoint - 1)
+	tombstone := &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.HashKey(log.ID, []byte("kept"))}, {KeyHash: entry.HashKey(log.ID, []byte("erased"))}}}
+	invented.AppendCheckpoint()
+	invented.NewWriter(entry.GenesisPosition, logtest.NewSigner("leader")).AppendUnchecked(entry.Entry{Kind: entry.KindTombstone, Tombstone: tombstone})
+	// The second round starts with the verdicts of the true history, which has a valid tombstone at that position.
+	for range 2 {
+		if stubCount, err := runCatchUp(invented, invented.WithholdEvents(log.kept, invented.GetPosition())); err == nil || stubCount > 0 {
+			t.Fatalf("the catch-up stored %d stubs and returned %v, expected none and an error", stubCount, err)
+		}
+		if stubCount, err := runCatchUp(log.Log, logtest.Copy{Log: log.Log}); err != nil || stubCount != 1 {
+			t.Fatalf("the catch-up with the true history stored %d stubs and returned %v, expected 1 and no error", stubCount, err)
+		}
+	}
+}
+
 func TestCatchUpNeedsATargetThatIncludesTheCompactedTombstones(t *testing.T) {
 	log := newTestLog(t)
 	_, _, err := log.runCatchUp(t, log.tombstone-1, math.MaxUint64, log.newHonestPeer())

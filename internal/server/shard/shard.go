@@ -139,6 +139,8 @@ type Runner struct {
 	hasSkippedBatch bool
 	// catchUpState belongs to the apply task. It is the verifier after the records that a failed catch-up stored, or nil.
 	catchUpState *verifier.Verifier
+	// lookahead also belongs to that task, and is empty after a successful catch-up.
+	lookahead history.Lookahead
 	// applyMutex is held while the applier is ahead of the store.
 	applyMutex sync.Mutex
 	// verifierMutex guards applier. It is never held during I/O, and is taken after applyMutex.
