@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource/memorysource"
 )
@@ -53,6 +55,16 @@ func TestGrantsOfTwoSubjectsThatOneKeyHasHeldCountOnce(t *testing.T) {
 	rotated.Rotate(rotated, logtest.NewSigner("second key"))
 	f.attestManifest(f.forgeSnapshot(), kept, rotated)
 	f.openView(f.Source, Options{}).requireState("e1;e2;")
+}
+
+func TestOneHolderOfTwoKeysAndSubjectsCountsOnce(t *testing.T) {
+	f, _ := newRestoreFixture(t)
+	f.attestManifest(f.forgeSnapshot(), addAttester(f.Log, "holder", "first key"), addAttester(f.Log, "holder's renewal", "second key"))
+	var err error
+	if state := string(f.openView(f.Source, Options{}).getAtHead("k").State); state != "e1;e2;" {
+		err = fmt.Errorf("the row has state %q", state)
+	}
+	testutil.ExpectFailure(t, `the row has state "forged"`, err)
 }
 
 func TestLaterRotationsToTwoAttestersDoNotLinkThem(t *testing.T) {
