@@ -172,6 +172,12 @@ func (a *Archive) getLastStep() (isStalled bool, _ error) {
 	return time.Since(a.advancedAt) > takeoverDelay, a.lastErr
 }
 
+// HasStoreFailure reports whether an object store has failed the last step.
+func (a *Archive) HasStoreFailure() bool {
+	_, err := a.getLastStep()
+	return errors.Is(err, storage.ErrObjectStore)
+}
+
 // isUploader lets a follower take over from a leader that backfills or cannot reach the store.
 func (a *Archive) isUploader(ctx context.Context) bool {
 	isStalled, _ := a.getLastStep()

@@ -26,6 +26,7 @@ func (n *Node) newTailUploader(hosted *hostedShard) *archive.UploaderGroup {
 		Store:    hosted.GetStore(), GetHead: hosted.GetHead, ConfirmPosition: hosted.ConfirmPosition,
 		VerifyHead: func(head proof.Head) error { return n.registry.GetVersion().VerifyHead(hosted.GetName(), head) },
 		IsLeader:   hosted.LeadsShard, Registry: n.newTailRegistry(hosted.GetName()),
+		HasSegmentFailure: func() bool { return hosted.archive != nil && hosted.archive.HasStoreFailure() }, ReportError: hosted.ReportError,
 		ErasureInterval: n.env.ErasureDeadline / compaction.CyclesPerDeadline, Logger: n.logger.With("shard", hosted.GetName()),
 	}, func(ctx context.Context, store objectstore.Bucket) error {
 		return n.checkOwnershipOf(ctx, hosted, store)
@@ -61,9 +62,11 @@ func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
 }
 
 func listStoreProblems(storeName string, status archive.Status) (problems []*api.Problem) {
-	if max(status.Age, status.UnverifiedAge) > maxArchiveAge || status.IsRefilling {
+	if max(status.Age, status.UnverifiedAge) > maxArchiveAge || status.IsRefilling || status.IsUnlisted {
 		message := fmt.Sprintf("%s has lacked the records after position %d for %s, so the loss of all disks would lose them", storeName, status.Position, status.Age.Round(time.Second))
 		switch {
+		case status.IsUnlisted:
+			message = "the replica has not been able to list " + storeName + " since its start, so that may lack records"
 		case status.Age > maxArchiveAge:
 		case status.IsRefilling:
 			message = storeName + " has been emptied or replaced, and may still lack records that it had"

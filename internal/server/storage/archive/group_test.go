@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -81,6 +82,61 @@ func TestChunksDoNotWaitForSegmentsThatTheOtherStoreBlocks(t *testing.T) {
 	}
 	group.uploaders[1].uploadErr = objectstore.ErrUnclaimed
 	testutil.RequireNoError(t, group.uploaders[0].StoreThrough(t.Context(), position))
+}
+
+func TestChunksDoNotWaitForSegmentsThatAFullStoreRefuses(t *testing.T) {
+	r := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t))
+	position := r.appendEvents((maxPendingSegmentCount + 1) * int(r.config.Store.GetSegmentLength()))
+	config := r.config
+	config.Bucket, config.HasSegmentFailure = objectstore.NewMirror(r.bucket, newMarkedBucket(t)), func() bool { return true }
+	group := NewUploaderGroup(config, func(context.Context, objectstore.Bucket) error { return nil })
+	testutil.RequireNoError(t, group.uploaders[0].StoreThrough(t.Context(), position))
+}
+
+func TestRestartedUploaderReportsTheAgeOfTheRecordsThatTheStoreLacks(t *testing.T) {
+	r := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t))
+	restartAndList := func() Status {
+		t.Helper()
+		uploader := NewUploader(r.config)
+		if !uploader.GetStatus().IsUnlisted {
+			t.Fatal("the Uploader vouches for a store that it has not listed")
+		}
+		// The history's clock is independent of the machine's.
+		uploader.createdAt = time.UnixMicro(r.history.GetClock()).Add(time.Minute)
+		uploader.listAfterStart(t.Context())
+		return uploader.GetStatus()
+	}
+	testutil.RequireNoError(t, r.UploadThrough(t.Context(), r.appendEvents(10)))
+	if status := restartAndList(); status.IsUnlisted || status.Age != 0 {
+		t.Fatalf("the status is %+v, although the store has every record", status)
+	}
+	savedAt := time.UnixMicro(r.history.GetRecord(r.appendEvents(1)).Timestamp)
+	minAge := time.Since(savedAt)
+	if status := restartAndList(); status.IsUnlisted || status.Age < minAge || status.Age > time.Since(savedAt) {
+		t.Fatalf("the status is %+v, expected an Age of about %s", status, minAge)
+	}
+}
+
+func TestUploaderReportsLocalDamageForItsRepair(t *testing.T) {
+	for name, run := range map[string]func(*round) error{
+		"upload":       func(r *round) error { return r.uploadThrough(t.Context(), r.config.Store.GetPosition()) },
+		"verification": func(r *round) error { _, err := r.verifyChunks(t.Context(), r.chunks); return err },
+	} {
+		r, isReported := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t)), false
+		r.config.ReportError = func(err error) {
+			_, isDamage := storage.FindDamage(err)
+			isReported = isReported || isDamage
+		}
+		testutil.RequireNoError(t, r.UploadThrough(t.Context(), r.appendEvents(100)))
+		r.appendEvents(200)
+		err := r.runRound(t.Context(), r.uploadSlot, func(current *round) error {
+			r.failsReads.Store(true)
+			return run(current)
+		})
+		if err == nil || !isReported {
+			t.Errorf("the %s returned %v, and isReported is %t, expected a reported failure", name, err, isReported)
+		}
+	}
 }
 
 func TestReplacedStoreIsReportedUntilItHasItsRecordsAgain(t *testing.T) {

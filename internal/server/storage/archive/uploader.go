@@ -59,6 +59,10 @@ type Config struct {
 	IsLeader func() bool
 	// ConfirmPosition succeeds once the replica has applied every acknowledged entry.
 	ConfirmPosition func(context.Context) (uint64, error)
+	// HasSegmentFailure, unless nil, reports whether a store has failed the storage.Archiver's last step.
+	HasSegmentFailure func() bool
+	// ReportError, unless nil, receives failures, which may be local damage.
+	ReportError func(error)
 	// ErasureInterval is the time between two rounds that read every tail object and apply the tombstones to it.
 	ErasureInterval time.Duration
 	Logger          *slog.Logger
@@ -68,8 +72,11 @@ type Config struct {
 type Status struct {
 	// Position is the last one that the replica has seen in the store.
 	Position uint64
-	// Age is the time since the replica first had a signed head after Position, or 0.
+	// Age is the time since the replica first had a signed head after Position, or 0. For a record from before
+	// NewUploader that a listing lacks, it counts from that record's timestamp.
 	Age time.Duration
+	// IsUnlisted means that the replica has records from before NewUploader and a head, and that no listing has succeeded since.
+	IsUnlisted bool
 	// UnverifiedAge is the time for which a RequestVerification has been unanswered, or 0. Meanwhile Position may be too high.
 	UnverifiedAge time.Duration
 	// IsRefilling means that the store may lack records which it had before ReportReplacement.
@@ -89,7 +96,8 @@ type Status struct {
 // rewrite or delete. So no new record waits for an erasure. No round holds both. mutex guards the fields after it,
 // is taken after a slot, and is never held during I/O.
 type Uploader struct {
-	config Config
+	config    Config
+	createdAt time.Time
 	// storeIndex is the index in the UploaderGroup.
 	storeIndex int
 	// other is the Uploader of the second store, or nil.
@@ -136,6 +144,7 @@ type observedHead struct {
 func NewUploader(config Config) *Uploader {
 	config.Bucket = objectstore.GuardWrites(config.Bucket, func(ctx context.Context, _ string) error { return config.CheckOwnership(ctx) })
 	u := &Uploader{config: config, fullChunkBytes: fullChunkBytes, uploadSlot: semaphore.NewWeighted(1), maintenanceSlot: semaphore.NewWeighted(1), damagedNames: map[string]bool{}}
+	u.createdAt, u.status.IsUnlisted = time.Now(), config.Store.GetPosition() > 0
 	u.mayKeepDeletedObjects.Store(true)
 	return u
 }
@@ -163,7 +172,7 @@ func (u *Uploader) GetStatus() Status {
 	defer u.mutex.Unlock()
 	u.observeHead()
 	status := u.status
-	if len(u.observedHeads) > 0 {
+	if status.IsUnlisted = status.IsUnlisted && len(u.observedHeads) > 0; len(u.observedHeads) > 0 {
 		status.Age = time.Since(u.observedHeads[0].observedAt)
 	}
 	if !u.unverifiedSince.IsZero() && !isBackfilling {
@@ -206,8 +215,46 @@ func (u *Uploader) updateStatus(update func(*Status)) {
 func (u *Uploader) Run(ctx context.Context) {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
+	maintenance.Go(func() { u.listAfterStart(ctx) })
 	maintenance.Go(func() { u.repeatStep(ctx, u.maintainIfDue, &u.maintenanceErr) })
 	u.repeatStep(ctx, u.uploadIfDue, &u.uploadErr)
+}
+
+// listAfterStart ends Status.IsUnlisted as soon as the replica has a head. The steps repeat a failed listing.
+func (u *Uploader) listAfterStart(ctx context.Context) {
+	for size, _ := u.config.GetHead(); size == 0; size, _ = u.config.GetHead() {
+		if !wait.Sleep(ctx, stepInterval/20) {
+			return
+		}
+	}
+	if u.GetStatus().IsUnlisted {
+		_ = u.runRound(ctx, u.uploadSlot, func(*round) error { return nil })
+	}
+}
+
+// recordListing ends Status.IsUnlisted, and corrects Status.Age if the first missing record precedes the Uploader.
+func (r *round) recordListing() {
+	var missingSince time.Time
+	position := r.findStoredPosition()
+	// An unreadable object may have that record.
+	if size, _ := r.config.GetHead(); position < size && len(r.unreadableNames) == 0 {
+		if record, err := r.config.Store.GetRecord(max(position, r.config.Store.GetEvictedPosition()) + 1); err == nil {
+			missingSince = time.UnixMicro(record.Timestamp)
+		}
+	}
+	r.updateStatus(func(status *Status) {
+		if r.observeHead(); !missingSince.IsZero() && missingSince.Before(r.createdAt) && status.Position == position && len(r.observedHeads) > 0 {
+			r.observedHeads[0].observedAt = missingSince
+		}
+		status.IsUnlisted = false
+	})
+}
+
+func (u *Uploader) reportError(err error) error {
+	if err != nil && u.config.ReportError != nil {
+		u.config.ReportError(err)
+	}
+	return err
 }
 
 // repeatStep keeps the result of step in lastErr, which u.mutex guards.
@@ -386,8 +433,9 @@ func (u *Uploader) runRound(ctx context.Context, slot *semaphore.Weighted, run f
 	if err != nil {
 		return err
 	}
+	r.recordListing()
 	defer r.publishPosition()
-	return run(r)
+	return u.reportError(run(r))
 }
 
 func (u *Uploader) hasCaughtUp(ctx context.Context) bool {
@@ -400,10 +448,14 @@ func (u *Uploader) isBackfilling() bool {
 	return u.config.Store.GetFirstPosition() > u.config.Store.GetEvictedPosition()+1
 }
 
-// isBehindSegments is false for a registry, which uploads no segment, and while the other store fails, since each segment needs both.
+// isBehindSegments is false for a registry, which uploads no segment, and while either of two stores fails, since each segment needs both.
 func (r *round) isBehindSegments() bool {
 	if r.other != nil {
 		if err := r.other.GetStatus().Err; err != nil && !errors.Is(err, objectstore.ErrUploadAborted) {
+			return false
+		}
+		// A full store fails no request of its own Uploader while that waits for the segments too.
+		if r.config.HasSegmentFailure != nil && r.config.HasSegmentFailure() {
 			return false
 		}
 	}

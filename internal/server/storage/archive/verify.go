@@ -48,7 +48,7 @@ func (r *round) verifyChunk(ctx context.Context, listed chunk) error {
 	switch {
 	case err != nil:
 		// The cause may resemble damage of the chunk, so it is not wrapped.
-		return fmt.Errorf("compare %s with the replica's records: %s", listed.Name, err.Error())
+		return fmt.Errorf("compare %s with the replica's records: %s", listed.Name, r.reportError(err).Error())
 	case !isOwn:
 		return newInvalidError(listed.Name, errors.New("its head or a stub is of another history"))
 	}
@@ -85,7 +85,7 @@ func (r *round) verifyStarts(ctx context.Context) error {
 	for _, start := range slices.Clone(r.starts) {
 		expected, localErr := r.readLocalState(start.Position)
 		actual, err := r.config.readStart(ctx, start)
-		if err == nil && localErr == nil && !bytes.Equal(actual, expected) {
+		if r.reportError(localErr) == nil && err == nil && !bytes.Equal(actual, expected) {
 			err = newInvalidError(start.Name, errors.New("it has another state"))
 		}
 		if err == nil {
