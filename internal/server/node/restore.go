@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
@@ -32,6 +33,9 @@ type Restorer struct {
 	store    *storage.Store
 	// hasLoggedEntries holds the groups that have entries in the write-ahead log.
 	hasLoggedEntries map[uint64]bool
+	// evictsSegments is storage.Options.EvictsRestored, and trustedSets Config.TrustedReplicaSets.
+	evictsSegments bool
+	trustedSets    []entry.Hash
 }
 
 // RestoreResult describes a replica after Restorer.RestoreShard.
@@ -84,6 +88,7 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, up
 	if err != nil {
 		return nil, err
 	}
+	r.evictsSegments, r.trustedSets = options.EvictsRestored, config.TrustedReplicaSets
 	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), options); err != nil {
 		return nil, fmt.Errorf("%w; stop the node first", err)
 	}
@@ -203,6 +208,7 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 		}
 	}
 	if target.GetPosition() == 0 || shard.IsRestoreInterrupted(target) {
+		r.setLaterTombstones(ctx, name, target)
 		var restored *verifier.Verifier
 		if restored, err = r.backup.RestoreShard(ctx, r.Registry, name, target, onProgress); err != nil {
 			return result, err
@@ -215,6 +221,25 @@ func (r *Restorer) RestoreShard(ctx context.Context, name entry.ShardName, onPro
 	result.Shard, result.Position = name, target.GetPosition()
 	result.ChainHash, err = target.GetChainHash(result.Position)
 	return result, err
+}
+
+// setLaterTombstones keeps the content that was erased since the backup out of the segments that the restore of target uploads.
+func (r *Restorer) setLaterTombstones(ctx context.Context, name entry.ShardName, target *storage.ShardStore) {
+	if !r.evictsSegments || name.IsRegistry() {
+		return
+	}
+	// The restore keeps the backup's shard open.
+	var end *verifier.Verifier
+	endErr := r.backup.ReadShard(name, target.GetShardID(), func(records *storage.ShardStore, head proof.Head) (err error) {
+		end, err = records.RestoreVerifier(ctx, head.Size)
+		return err
+	})
+	target.SetLaterTombstones(func(add func(uint64, *entry.Tombstone)) error {
+		if endErr != nil {
+			return endErr
+		}
+		return recovery.ReadLaterTombstones(ctx, r.Registry, r.trustedSets, end, target, add)
+	})
 }
 
 // checkEmptyStore fails if the write-ahead log, or what a salvage of target has set aside, may hold records that the backup lacks.

@@ -285,19 +285,26 @@ func (e *Extension) getObjectsEnd() History {
 	return e.History
 }
 
-// readBatches advances state through the extension's objects and tail, whose verified hashes vouch for their pages.
-func (e *Extension) readBatches(ctx context.Context, log *storage.StoredLog, state *verifier.Verifier) iter.Seq2[batch.Verified, error] {
-	objects, shardID, firstPosition, objectsEnd := e.objects, state.GetShardID(), state.GetPosition()+1, e.getObjectsEnd().Position
-	lastPosition := objectsEnd
+// newPageSource reads the extension's objects and tail, whose verified hashes vouch for their pages.
+func (e *Extension) newPageSource(log *storage.StoredLog) batch.PageSource {
+	objects, objectsEnd := e.objects, e.getObjectsEnd().Position
 	var readTail batch.PageSource
 	if e.tail != nil {
-		lastPosition, readTail = e.tail.end.Position, e.tail.newSource(log)
+		readTail = e.tail.newSource(log)
 	}
-	var read batch.PageSource = func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
+	return func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
 		if from > objectsEnd {
 			return readTail(ctx, from, to, accept)
 		}
 		return newObjectsSource(log, objects)(ctx, from, to, accept)
+	}
+}
+
+// readBatches advances state through the extension's objects and tail.
+func (e *Extension) readBatches(ctx context.Context, log *storage.StoredLog, state *verifier.Verifier) iter.Seq2[batch.Verified, error] {
+	read, shardID, firstPosition, lastPosition := e.newPageSource(log), state.GetShardID(), state.GetPosition()+1, e.getObjectsEnd().Position
+	if e.tail != nil {
+		lastPosition = e.tail.end.Position
 	}
 	tombstones := &batch.Tombstones{Fetch: func(ctx context.Context, positions []uint64) ([]*entry.Tombstone, error) {
 		found := make([]*entry.Tombstone, len(positions))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -79,7 +80,8 @@ func TestRestoreUploadsNoEventThatWasErasedSinceItsBackup(t *testing.T) {
 	f := newRewriteFixture(t)
 	backup, backupPosition := f.openShard(t, openTestStore(t, newTestOptions(vfs.NewMem()))), f.GetPosition()
 	testutil.RequireNoError(t, f.syncTo(backup, backupPosition))
-	f.compactAt(f.eraseNextKey())
+	tombstonePosition := f.eraseNextKey()
+	f.compactAt(tombstonePosition)
 	f.sealSegment()
 	f.AdvanceClock(testErasureDeadline)
 	f.checkSettled()
@@ -89,7 +91,15 @@ func TestRestoreUploadsNoEventThatWasErasedSinceItsBackup(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	options.Objects, options.EvictsRestored = f.bucket, true
 	restored := f.openShard(t, openTestStore(t, options))
+	restored.SetLaterTombstones(func(add func(uint64, *entry.Tombstone)) error {
+		add(tombstonePosition, testutil.Must(entry.Decode(f.GetRecord(tombstonePosition).Data)).Tombstone)
+		return nil
+	})
 	testutil.RequireNoError(t, restored.StartAt(f.getStart(backupPosition), makeApplyPoint(backupPosition)))
 	testutil.Must(restored.BackfillAndRestoreVerifier(t.Context(), backupPosition, Copy{backup}))
-	testutil.ExpectFailure(t, "has the erased event", f.findErasedEvent())
+	testutil.RequireNoError(t, f.findErasedEvent())
+	testutil.RequireNoError(t, restored.store.Close())
+	f.replicas[0] = f.openReplica(options.FileSystem, f.bucket)
+	f.compactAt(f.GetPosition())
+	f.checkSettled()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
@@ -12,6 +13,15 @@ import (
 
 // ErrNotUploaded means that the object store lacks a local segment, and that its upload failed.
 var ErrNotUploaded = errors.New("cannot upload a segment that the object store lacks")
+
+// SetLaterTombstones makes the uploads of a restore apply the tombstones that follow its backup. read passes them
+// to add in order. It is called at most once, before the first upload. SetLaterTombstones must precede the backfill.
+func (s *ShardStore) SetLaterTombstones(read func(add func(position uint64, _ *entry.Tombstone)) error) {
+	s.getLaterErasures = sync.OnceValues(func() (*erasureSet, error) {
+		erasures := new(erasureSet)
+		return erasures, read(erasures.add)
+	})
+}
 
 // evictRestoredSegments implements Options.EvictsRestored for the prefix's segments up to position, which
 // is synced. The backup is their other copy, so no peer confirms them. The Archiver verifies them after the start.
@@ -84,8 +94,20 @@ func (s *ShardStore) provideRestoredObject(ctx context.Context, l *recordLog, so
 	if !isObjectDamage(err) {
 		return object, err
 	}
+	laterErasures := new(erasureSet)
+	if s.getLaterErasures != nil {
+		if laterErasures, err = s.getLaterErasures(); err != nil {
+			return object, fmt.Errorf("read the tombstones that follow the backup: %w", err)
+		}
+	}
 	getPosition := func() (uint64, error) { return l.getPosition(), nil }
-	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(s.store.options.DrawNonce()), getPosition, func(_ uint64, visit recordVisitor) error { return scan(visit) }); err != nil {
+	scanErased := func(_ uint64, visit recordVisitor) error {
+		return scan(func(previousChainHash entry.Hash, records []sealed.Record) error {
+			l.eraseRecords(records, laterErasures)
+			return visit(previousChainHash, records)
+		})
+	}
+	if object, err = l.uploadObject(ctx, latest.DeriveSuccessor(s.store.options.DrawNonce()), getPosition, scanErased); err != nil {
 		return object, fmt.Errorf("%w: %w", ErrNotUploaded, err)
 	}
 	err = checkObject(&object)

@@ -72,6 +72,8 @@ type ShardStore struct {
 	directory   string
 	checkpoints *checkpointStore
 	archiver    atomic.Pointer[Archiver]
+	// getLaterErasures is nil without SetLaterTombstones.
+	getLaterErasures func() (*erasureSet, error)
 
 	backfillMutex sync.Mutex
 	syncMutex     sync.Mutex // held to write the state file, and to replace log or prefix

@@ -1,0 +1,16 @@
+# A restore uploaded content that was erased since its backup (partly open)
+
+**Found by** a model-run reading of `restore --upload-missing`.
+
+**Symptom.** The store had lost a segment. The restore uploaded it from a backup with an event that `compact` had since erased, although the store had that tombstone.
+
+**Cause.** The upload applied only the backup's tombstones.
+
+**Fix.** Before its first upload for a shard, the restore verifies the store's records that continue the backup, takes the owner's history as `recover` would, and applies its tombstones.
+If a recovery then gives up one of those, `status` names the erasure to repeat, as for any object that was rewritten for a lost tombstone.
+
+**Tests.** `TestRestoreUploadsNoContentThatWasErasedSinceItsBackup`, `TestRestoreUploadsNoEventThatWasErasedSinceItsBackup`.
+
+**Still open.** A tombstone that the store has lost too, or that follows a lost object. A restore cannot verify it, and asks no running replica. If the shard still runs, its next listing replaces the upload. The end of the first test is expected to fail.
+
+**Cost.** A restore that uploads reads the records since the backup twice, and holds their tombstones in memory.

@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestRestoreUploadsNoContentThatWasErasedSinceItsBackup(t *testing.T) {
+	t.Parallel()
+	parent, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + parent})
+	process, store := cluster.Nodes[0], filepath.Join(parent, "nl")
+	appendSegment(t, cluster)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", "nl/*")
+	restoreLostObject := func() (content string) {
+		testutil.RequireNoError(t, process.Wipe())
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(store, "shards")))
+		harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(process), "--upload-missing").RequireExitCode(t, 0)
+		if _, content = readOnlyObject(t, store); !strings.Contains(content, "MARKER-kept") {
+			t.Fatal("the uploaded object lacks the event that is not erased")
+		}
+		return content
+	}
+	if strings.Contains(restoreLostObject(), "MARKER-erased") {
+		t.Fatal("the uploaded object has the erased event")
+	}
+	cluster.MustStart(process)
+	recoverCountry(t, cluster, backup)
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	cluster.MustRun("", "status", "--wait")
+	cluster.MustRun("", "compact", shard)
+	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
+
+	// A restore asks no replica for a tombstone that the store has lost too.
+	process.Stop()
+	removeTails(t, cluster)
+	var err error
+	if strings.Contains(restoreLostObject(), "MARKER-erased") {
+		err = errors.New("the uploaded object has the erased event")
+	}
+	testutil.ExpectFailure(t, "has the erased event", err)
+}
