@@ -9,6 +9,8 @@
 **Fix.** Once the pool is half full, a shard admits a new country-wide revocation only from the root keys, an operator, or an account with fewer than 64 charges there.
 Before a shard has accounts, all its revocations count as charges. The pool also takes no second list of subject paths for an entry then.
 
-**Test.** `TestBrokerCannotFillThePool`.
+Many brokers together could still fill the rest, with 64 entries in each shard. The last quarter is therefore for the root keys and operators alone.
 
-**Cost.** Beyond 64 MiB, a busy broker must revoke in single shards or by position. A broker still gets 64 entries in each shard, so many brokers together, or one with grants in over a thousand shards, can fill the rest. `status` reports that.
+**Tests.** `TestBrokerCannotFillThePool`, `TestManyBrokersLeaveRoomInThePoolForAnOperator`.
+
+**Cost.** Beyond 64 MiB a busy broker, and beyond 96 MiB any broker, must revoke in single shards or by position. `status` reports a pool that operators have filled.

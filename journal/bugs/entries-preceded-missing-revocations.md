@@ -14,7 +14,6 @@ It now answers `not_ready` while any page of a peer shows that it lacks revocati
 
 **Tests.** `TestNoEntryPrecedesARevocationThatEndsALiveGrant`, `TestNoEntryIsTakenWhileThePoolHasABacklog`, `TestLaterPageBeginsABacklogThatAnyPeerCanEnd`.
 
-**Still open.** An entry can precede a revocation that its node has not heard of: before the first page after a start, a pause or a partition. An independent model-run test showed it by pausing two of three replicas.
-Waiting for every peer would let one silent node stop all shards, and a check by the leader does not help if the leader was paused too (`TestReturningNodeTakesNoEntryBeforeARevocationThatItMissed`).
+An entry could still [precede the first page](returning-node-missed-a-revocation.md) after a start, a pause or a partition.
 
 **Cost.** A shard takes no entry until it has nearly caught up with a bulk revocation, and a starting node none until it has verified its peers' revocations.

@@ -7,7 +7,7 @@
 **Cause.** A node took no entry from its first page of a peer until that peer's last, even if it already had every revocation on them.
 
 **Fix.** A page states the size of the peer's pool. A node has a backlog while its own pool is smaller, whichever peer then fills it, or while the peer's pages bring unknown revocations and have successors.
-That holds for every page, so it also covers a node that resumes from a pause. One peer can cause 30 s of backlog in a process's lifetime.
+That holds for every page, so it also covers a node that resumes from a pause. One peer can cause 30 s of backlog [in each hour](backlog-limit-was-never-renewed.md).
 
 **Tests.** `TestPeerWithOnlyKnownRevocationsCausesNoBacklog`, `TestLaterPageBeginsABacklogThatAnyPeerCanEnd`, `TestSmallerPoolWithUnknownRevocationsCausesABacklog`, `TestBacklogsOfOnePeerHaveATotalLimit`.
 

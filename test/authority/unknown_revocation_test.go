@@ -1,7 +1,10 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -30,19 +33,20 @@ func TestBarOfAnotherShardSurvivesARestartWithoutThatShard(t *testing.T) {
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 	f.MustRun("", "rotate", "nl/*", "--new-public-key", f.getKey("successor"))
 	f.runAs("successor", "shard", "create", "nl/ams", "--nodes", spare.Name).RequireExitCode(t, 0)
+	stolenKey := f.getSigner("stolen").GetPublicKey()
+	harness.WaitUntil(t, "the spare node has stored the revocation", func() bool {
+		stored, _ := os.ReadFile(filepath.Join(spare.DataDirectory, "revocations"))
+		return bytes.Contains(stored, stolenKey[:])
+	})
 	for _, node := range f.Nodes {
 		node.Stop()
 	}
 	f.MustStart(registryNode, spare)
-	var err error
-	if f.runAs("successor", "grant", "nl/ams", "--public-key", f.getKey("stolen"), "--subject", "stolen", "--allow", "append").ExitCode == 0 {
-		err = errors.New("nl/ams granted the revoked key")
-	}
+	f.requireBarred("successor", "nl/ams", "stolen")
 	f.MustStart(shardNode)
-	testutil.ExpectFailure(t, "granted the revoked key", err)
 }
 
-func TestReturningNodeTakesNoEntryBeforeARevocationThatItMissed(t *testing.T) {
+func TestShardTakesNoEntryBeforeARevocationThatOnlyAStoppedNodeHas(t *testing.T) {
 	f, registryNode, shardNode, spare := startFixtureWithSeparateNodes(t)
 	f.MustRun("", "shard", "create", "nl/ams", "--nodes", spare.Name)
 	f.issueGrant("admin", "nl/*", "stolen", "append")
@@ -52,10 +56,10 @@ func TestReturningNodeTakesNoEntryBeforeARevocationThatItMissed(t *testing.T) {
 	}}
 	revocation.Sign(entry.Hash{}, admin)
 	spare.Stop()
+	registryNode.Stop()
 	testutil.RequireNoError(t, f.Client.Submit(ctx, "nl/rtm", revocation.Encode())[0].Err)
 	// No peer can then deliver the revocation before the append.
 	shardNode.Stop()
-	registryNode.Stop()
 	f.MustStart(registryNode, spare)
 	var err error
 	if f.runAs("stolen", "append", "nl/ams").ExitCode == 0 {

@@ -69,6 +69,9 @@ func NewQueue(name entry.ShardName, shardID entry.Hash, shard Target, budget *Bu
 
 // SubmitNextBatch checks and submits waiting entries, if a batch is due. Its calls must not overlap.
 func (q *Queue) SubmitNextBatch() {
+	if q.shard.AwaitsRevocations() {
+		return
+	}
 	if delay := time.Until(q.nextBatchTime); delay > 0 {
 		if q.canAdmit() && !q.isDelayed.Swap(true) {
 			time.AfterFunc(delay, func() {

@@ -74,6 +74,8 @@ func (*fakeShard) CheckNodeSupport(context.Context, []entry.Node, entry.FeatureL
 	return nil
 }
 
+func (*fakeShard) AwaitsRevocations() bool { return false }
+
 func (*fakeShard) CheckPooledRevocations(*verifier.Verifier, *verifier.Prepared, int64) *entry.Error {
 	return nil
 }

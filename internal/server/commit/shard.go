@@ -36,6 +36,8 @@ type Target interface {
 	CheckNodeSupport(ctx context.Context, nodes []entry.Node, level entry.FeatureLevel) error
 	// GetRegistryID returns the shard ID of the country's registry.
 	GetRegistryID() entry.Hash
+	// AwaitsRevocations reports that the node must first ask its peers for revocations. The replica calls SubmitNextBatch afterwards.
+	AwaitsRevocations() bool
 	// CheckPooledRevocations refuses an entry that contradicts a revocation of another shard. state is that of UseVerifier.
 	CheckPooledRevocations(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error
 	// Submit hands entries to the replica without blocking. Each tag must come back exactly once

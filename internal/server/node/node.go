@@ -28,7 +28,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
-	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/server/schedule"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
@@ -330,6 +329,7 @@ func (n *Node) startServing(ctx context.Context) error {
 	n.addCleanup(n.logClients.closeClients)
 	n.completeEnvironment()
 	n.startStalenessMonitor()
+	n.startRevocationPool()
 	n.addCleanup(func() error {
 		n.env.Network.Close()
 		return nil
@@ -393,7 +393,6 @@ func (n *Node) completeEnvironment() {
 	}})
 	n.addCleanup(env.Scheduler.Close)
 	env.Checks = shard.NewSignatureChecks(env.Scheduler)
-	env.Revocations = revocations.NewPool(getRegistryID(n.registry.GetVersion().State))
 	env.TrustDisk, env.MaxReplayedRecords = n.config.TrustDiskAfterReboot, n.config.MaxReplayedRecords
 	env.ErasureDeadline, env.ScrubInterval = time.Duration(n.config.ErasureDeadline), time.Duration(n.config.ScrubInterval)
 	env.GetRegistry = func() *registry.State { return n.registry.GetVersion().State }

@@ -2,16 +2,18 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -19,7 +21,37 @@ const (
 	maxRevocationWait = 5 * time.Second
 	// revocationRetryInterval follows a failed ListRevocations.
 	revocationRetryInterval = 500 * time.Millisecond
+	// refreshRetryInterval replaces it while a refresh is pending.
+	refreshRetryInterval = 50 * time.Millisecond
+	revocationsFileName  = "revocations"
 )
+
+// startRevocationPool must precede the opening of the replicas.
+func (n *Node) startRevocationPool() {
+	pool := revocations.NewPool(getRegistryID(n.registry.GetVersion().State))
+	file := revocations.OpenFile(pool, filepath.Join(n.config.DataDirectory, revocationsFileName), n.logger)
+	pool.Refresher = revocations.NewRefresher(func() map[replica.NodeID]replica.Peer {
+		peers := map[replica.NodeID]replica.Peer{}
+		for _, number := range n.listPolledNodes(n.registry.GetVersion().State) {
+			peers[number] = n.env.Monitor.GetPeer(number)
+		}
+		return peers
+	}, n.env.Monitor.GetPeer)
+	n.env.Revocations = pool
+	n.startTask(func(ctx context.Context) error {
+		file.Run(ctx, n.logger)
+		return nil
+	})
+}
+
+func (n *Node) listPolledNodes(state *registry.State) (numbers []uint16) {
+	for _, node := range state.ListNodes() {
+		if node.Number != n.env.Self && state.GetFeatureLevel() >= entry.KindRevokeKey.GetFeatureLevel() {
+			numbers = append(numbers, node.Number)
+		}
+	}
+	return numbers
+}
 
 // ListRevocations implements apiconnect.PeerServiceHandler.
 func (s *peerService) ListRevocations(ctx context.Context, request *connect.Request[api.ListRevocationsRequest]) (*connect.Response[api.ListRevocationsResponse], error) {
@@ -39,17 +71,15 @@ func (s *peerService) ListRevocations(ctx context.Context, request *connect.Requ
 func (n *Node) runRevocationPolling(ctx context.Context) error {
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
+	pollers.Go(func() { n.env.Revocations.Refresher.Run(ctx) })
 	var isPolled sync.Map
 	for {
 		version := n.registry.GetVersion()
-		for _, node := range version.ListNodes() {
-			if node.Number == n.env.Self || version.GetFeatureLevel() < entry.KindRevokeKey.GetFeatureLevel() {
-				continue
-			}
-			if _, wasPolled := isPolled.Swap(node.Number, true); !wasPolled {
+		for _, number := range n.listPolledNodes(version.State) {
+			if _, wasPolled := isPolled.Swap(number, true); !wasPolled {
 				pollers.Go(func() {
-					defer isPolled.Delete(node.Number)
-					n.pollRevocations(ctx, node.Number)
+					defer isPolled.Delete(number)
+					n.pollRevocations(ctx, number)
 				})
 			}
 		}
@@ -63,22 +93,49 @@ func (n *Node) runRevocationPolling(ctx context.Context) error {
 
 // pollRevocations copies the pool of the node with number until the registry no longer lists it.
 func (n *Node) pollRevocations(ctx context.Context, number uint16) {
-	follower := revocations.NewFollower(n.env.Revocations)
+	follower, refresher := revocations.NewFollower(n.env.Revocations), n.env.Revocations.Refresher
 	defer follower.EndBacklog()
-	for request := new(api.ListRevocationsRequest); ctx.Err() == nil; {
+	// answered is the last refresh for which the peer has sent its last page.
+	var answered *revocations.Refresh
+	for next := new(api.ListRevocationsRequest); ctx.Err() == nil; {
 		node, isListed := n.registry.GetVersion().GetNode(number)
 		if !isListed {
 			return
 		}
-		target := getTarget(node)
-		callCtx, cancel := transport.WithResponseTimeout(ctx, 2*maxRevocationWait)
-		response, err := transport.Call(callCtx, transport.NewPeerClient(n.credentials.getHTTPClient(target, false), target.GetURL()).ListRevocations, request)
-		if cancel(nil); err != nil {
+		refresh := refresher.GetRefresh()
+		response, err := n.fetchRevocations(ctx, node, next, refresh, refresh == answered)
+		if err != nil {
 			follower.EndBacklog()
-			wait.Sleep(ctx, revocationRetryInterval)
+			retryInterval := revocationRetryInterval
+			if refresher.RecordResult(refresh, number, false) {
+				retryInterval = refreshRetryInterval
+			}
+			select {
+			case <-time.After(retryInterval):
+			case <-refresh.Context.Done():
+			case <-ctx.Done():
+			}
 			continue
 		}
 		follower.AddPage(response)
-		request = &api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}
+		if next = (&api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}); response.GetPoolSize() > next.Offset {
+			answered = nil
+		} else {
+			answered = refresh
+			refresher.RecordResult(refresh, number, true)
+		}
 	}
+}
+
+// fetchRevocations returns the page of node for request. With mayWait, it waits for a new revocation until refresh is replaced.
+func (n *Node) fetchRevocations(ctx context.Context, node entry.Node, request *api.ListRevocationsRequest, refresh *revocations.Refresh, mayWait bool) (*api.ListRevocationsResponse, error) {
+	ctx, cancel := transport.WithResponseTimeout(ctx, 2*maxRevocationWait)
+	defer cancel(nil)
+	if mayWait {
+		defer context.AfterFunc(refresh.Context, func() { cancel(nil) })()
+	} else {
+		request = revocations.RewindRequest(request)
+	}
+	target := getTarget(node)
+	return transport.Call(ctx, transport.NewPeerClient(n.credentials.getHTTPClient(target, false), target.GetURL()).ListRevocations, request)
 }

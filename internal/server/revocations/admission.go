@@ -1,6 +1,7 @@
 package revocations
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -21,8 +22,8 @@ func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepa
 		if recorded.EndsOnlyReinstatedGrants(&verifier.Revocation{RevokeKey: *e.RevokeKey, Digest: prepared.Digest}, timestamp) {
 			return entry.Errorf(entry.CodeWrongKey, "key %s has been reinstated in shard %s since revocation %s; sign a new revocation", e.RevokeKey.PublicKey, state.GetShardName(), prepared.Digest)
 		}
-		if e.RevokeKey.Country != "" && p.needsReserve(prepared.Data) && recorded.CountCharges(e.RevokeKey, timestamp) >= reservedChargeCount {
-			return entry.Errorf(entry.CodeLimitExceeded, "the country's revocations exceed %d MiB, the limit for this signer: revoke in single shards, with --grant, or with the operator's key", sharedPoolBytes>>20)
+		if limitBytes := getPoolLimit(state, e.RevokeKey, timestamp); e.RevokeKey.Country != "" && p.exceedsLimit(prepared.Data, limitBytes) {
+			return entry.Errorf(entry.CodeLimitExceeded, "the country's revocations exceed %d MiB, the limit for this signer: revoke in single shards, with --grant, or with the operator's key", limitBytes>>20)
 		}
 	case entry.KindReinstate:
 		if lifted := recorded.GetRevocation(e.Reinstate.Revocation); lifted != nil {
@@ -44,6 +45,19 @@ func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepa
 		}
 	}
 	return nil
+}
+
+// getPoolLimit returns the size of the pool from which a shard with state admits no revocation for the country by the
+// signer of revocation. The root keys and operators have none, since their entry still ends the grants of that shard.
+func getPoolLimit(state *verifier.Verifier, revocation *entry.RevokeKey, timestamp int64) int {
+	isOperator := func(grant verifier.Grant) bool { return grant.Parent == entry.RootGrant && grant.IsLive(timestamp) }
+	switch {
+	case revocation.Signer == entry.PublicKey{} || slices.ContainsFunc(state.ListGrantsOf(revocation.Signer), isOperator):
+		return math.MaxInt
+	case state.GetRevocations().CountCharges(revocation, timestamp) < reservedChargeCount:
+		return chargedPoolBytes
+	}
+	return sharedPoolBytes
 }
 
 // checkCreator refuses a shard whose grant 1 a revocation would end at once. Only a port that inherits has reinstatements from its start.

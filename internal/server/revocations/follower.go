@@ -7,8 +7,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
-// maxBacklogDuration bounds the total time for which one slow or faulty peer can keep this process from taking entries.
-const maxBacklogDuration = 30 * time.Second
+const (
+	// maxBacklogDuration bounds the time for which one slow or faulty peer can keep this process from taking
+	// entries, in each backlogRenewalInterval.
+	maxBacklogDuration     = 30 * time.Second
+	backlogRenewalInterval = time.Hour
+)
 
 // Follower copies one peer's pool into a Pool. The Pool has a backlog, during which shards take no entry, while the
 // peer's pages show that it lacks revocations. A Follower is not safe for concurrent use.
@@ -18,13 +22,15 @@ type Follower struct {
 	// remainingDuration is what maxBacklogDuration had left at startTime, when the last backlog began.
 	remainingDuration time.Duration
 	startTime         time.Time
+	// renewalTime is when a backlog last began with all of maxBacklogDuration.
+	renewalTime time.Time
 	// timer is nil after EndBacklog.
 	timer *time.Timer
 }
 
 // NewFollower returns a Follower that has read no page yet.
 func NewFollower(pool *Pool) *Follower {
-	return &Follower{pool: pool, remainingDuration: maxBacklogDuration}
+	return &Follower{pool: pool}
 }
 
 // AddPage adds the peer's next page to the pool.
@@ -50,6 +56,9 @@ func (f *Follower) beginBacklog(expectedSize uint64) {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
 	if f.timer == nil {
+		if time.Since(f.renewalTime) >= backlogRenewalInterval {
+			f.renewalTime, f.remainingDuration = time.Now(), maxBacklogDuration
+		}
 		f.startTime, f.timer = time.Now(), time.AfterFunc(f.remainingDuration, f.clearExpectedSize)
 	}
 	if time.Since(f.startTime) < f.remainingDuration {

@@ -106,3 +106,18 @@ func TestBacklogsOfOnePeerHaveATotalLimit(t *testing.T) {
 		f.requireBacklog(false)
 	})
 }
+
+func TestLimitOfBacklogsIsRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBacklogFixture(t)
+		follower := NewFollower(f.pool)
+		for range 2 {
+			follower.AddPage(f.buildPage(0, 1, 6))
+			f.requireBacklog(true)
+			time.Sleep(maxBacklogDuration + time.Second)
+			f.requireBacklog(false)
+			follower.EndBacklog()
+			time.Sleep(time.Hour)
+		}
+	})
+}

@@ -23,17 +23,21 @@ const (
 	// fewer than reservedChargeCount charges in their shard.
 	sharedPoolBytes     = maxPoolBytes / 2
 	reservedChargeCount = 64
+	// chargedPoolBytes is the size from which the rest is reserved for the root keys and operators.
+	chargedPoolBytes = maxPoolBytes / 4 * 3
 	// maxBatchSize bounds the revocations of one response or submission.
 	maxBatchSize = 1024
 )
 
-// Pool holds the country-wide revocations that a node has seen in its replicas or received from other nodes. It is
-// not stored, since each of them is in some shard's state. It is safe for concurrent use.
+// Pool holds the country-wide revocations that a node has seen in its replicas or received from other nodes.
+// It is safe for concurrent use.
 type Pool struct {
 	// Growth fires when a revocation is added, and when the first one is dropped.
 	Growth wait.Event
 	// RegistryID identifies the country.
 	RegistryID entry.Hash
+	// Refresher tells whether the node may have missed a revocation.
+	Refresher *Refresher
 
 	// id tells a peer that its offset belongs to an earlier process.
 	id   uint64
@@ -125,11 +129,11 @@ func (p *Pool) addEntry(data, encodedPaths []byte) (isAdded bool) {
 	return true
 }
 
-// needsReserve reports whether the pool lacks the revocation data, and has used sharedPoolBytes.
-func (p *Pool) needsReserve(data []byte) bool {
+// exceedsLimit reports whether the pool lacks the revocation data, and has used limitBytes.
+func (p *Pool) exceedsLimit(data []byte, limitBytes int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.byteCount >= sharedPoolBytes && !p.isKnown[sha256.Sum256(data)]
+	return p.byteCount >= limitBytes && !p.isKnown[sha256.Sum256(data)]
 }
 
 // ListRevocationsOf returns the revocations of key, oldest first. The result is read-only.
@@ -145,15 +149,27 @@ func (p *Pool) listFrom(offset uint64) []*pooledRevocation {
 	return p.revocations[min(offset, uint64(len(p.revocations))):]
 }
 
-// ListPage returns the revocations after those that request has seen. It waits for one until ctx ends.
+// ListPage returns the revocations after those that request has seen. If request follows a page of this
+// pool, it waits for one until ctx ends.
 func (p *Pool) ListPage(ctx context.Context, request *api.ListRevocationsRequest) *api.ListRevocationsResponse {
-	response := &api.ListRevocationsResponse{Next: &api.ListRevocationsRequest{PoolId: p.id}}
-	if request.GetPoolId() == p.id {
-		response.Next.Offset = request.GetOffset()
+	if request.GetPoolId() != p.id {
+		return p.buildPage(0)
 	}
-	p.Growth.WaitUntil(ctx, func() bool { return uint64(p.size.Load()) > response.Next.Offset })
-	unseen := p.listFrom(response.Next.Offset)
-	response.PoolSize = response.Next.Offset + uint64(len(unseen))
+	p.Growth.WaitUntil(ctx, func() bool { return uint64(p.size.Load()) > request.GetOffset() })
+	return p.buildPage(request.GetOffset())
+}
+
+// RewindRequest returns a request for which ListPage does not wait, and that omits nothing of the answer to request.
+func RewindRequest(request *api.ListRevocationsRequest) *api.ListRevocationsRequest {
+	if request.GetOffset() == 0 {
+		return new(api.ListRevocationsRequest)
+	}
+	return &api.ListRevocationsRequest{PoolId: request.GetPoolId(), Offset: request.GetOffset() - 1}
+}
+
+func (p *Pool) buildPage(offset uint64) *api.ListRevocationsResponse {
+	unseen := p.listFrom(offset)
+	response := &api.ListRevocationsResponse{Next: &api.ListRevocationsRequest{PoolId: p.id, Offset: offset}, PoolSize: offset + uint64(len(unseen))}
 	for _, revocation := range unseen[:min(len(unseen), maxBatchSize)] {
 		response.Entries, response.SignerPaths = append(response.Entries, revocation.Data), append(response.SignerPaths, encodePaths(revocation.SignerPaths))
 		response.Next.Offset++

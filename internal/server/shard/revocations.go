@@ -123,6 +123,11 @@ func (s *Runner) listMissedGrants() ([]uint64, error) {
 	return append(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())...), err
 }
 
+// AwaitsRevocations implements commit.Target.
+func (t *commitTarget) AwaitsRevocations() bool {
+	return !t.env.Revocations.Refresher.IsCurrent(t.status.Load().Voters, t.commitTask)
+}
+
 // CheckPooledRevocations implements commit.Target.
 func (t *commitTarget) CheckPooledRevocations(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
 	return t.env.Revocations.CheckAdmission(state, prepared, timestamp)
