@@ -41,6 +41,9 @@ type pendingEntry struct {
 	// unused sequence number is sent as a filler: an empty entry that keeps its successors valid.
 	result Result
 
+	// restartsSession sends the filler without the continues flag, which a shard below its reserve admits.
+	restartsSession bool
+
 	// sent is the entry of the latest attempt.
 	sent       sentEntry
 	isInFlight bool
@@ -191,6 +194,9 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 			pending.unresolveCondition()
 		}
 		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition})
+		if pending.restartsSession {
+			batch[len(batch)-1].Continues = false
+		}
 		pending.restartTimeout(p.receiptTime)
 		pending.isInFlight, pending.sendTime = true, now
 		maxBytes -= pending.sizeBytes
@@ -331,12 +337,24 @@ func (p *pipeline) recoverFromFailure() *entry.Error {
 	default:
 		if failure.Code == entry.CodeOverloaded {
 			p.window.halve(unsavedCount)
+			p.markRequiredFillers()
 		}
 		p.releaseTrailingSequences()
 		return failure
 	}
 	p.releaseTrailingSequences()
 	return nil
+}
+
+// markRequiredFillers sets restartsSession for the leading fillers, if an entry that is exempt from the reserve waits
+// behind them. That entry may fit neither the window nor the session. Other fillers must fail with their predecessor.
+func (p *pipeline) markRequiredFillers() {
+	if !p.numbered[0].hasResult() || !slices.ContainsFunc(p.undelivered, func(e *pendingEntry) bool { return !e.hasResult() && e.content.Kind.IsExemptFromReserve() }) {
+		return
+	}
+	for index := 0; index < len(p.numbered) && p.numbered[index].hasResult(); index++ {
+		p.numbered[index].restartsSession = !p.numbered[index].isSequenceUsed
+	}
 }
 
 // endSession returns the numbered entries to the waiting queue, to be signed again. The first of

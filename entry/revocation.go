@@ -82,3 +82,8 @@ type emptyFields struct{}
 func (emptyFields) appendEncoding(buffer []byte) []byte { return buffer }
 
 func (emptyFields) validate() error { return nil }
+
+// IsExemptFromReserve reports whether nodes admit entries of kind k while their disks are nearly full. These end access or erase content.
+func (k Kind) IsExemptFromReserve() bool {
+	return k == KindRevoke || k == KindRevokeKey || k == KindRotate || k == KindTombstone
+}

@@ -11,4 +11,4 @@ Admitting every filler would spend the reserve on events that time out. Looking 
 
 **Test.** `TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation` in `internal/server/node`.
 
-**Cost.** Those fillers use the reserve. Each replica keeps up to 1,024 sessions, in memory only, and still refuses a lone filler if it has not seen the entry behind it. So [an unanswered event still blocks a Writer](unanswered-event-blocks-revocations-on-a-full-disk.md).
+**Cost.** Those fillers use the reserve. Each replica keeps up to 1,024 sessions, in memory only, and still refuses a lone filler if it has not seen the entry behind it. So [an unanswered event still blocked a Writer](unanswered-event-blocks-revocations-on-a-full-disk.md).

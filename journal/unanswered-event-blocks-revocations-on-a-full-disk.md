@@ -9,6 +9,6 @@
 - `overloaded` shrinks the window to one entry, the filler.
 - A revocation or rotation needs a new session unless the current one was opened with its target or signs as a root key. `getNextAction` opens a session only after every numbered entry is settled.
 
-**Attempt.** Extending the window to the first exempt entry sent a tombstone in a unit test. On three real nodes the revocation still failed in 2 of 2 runs, so the change was dropped. A fix must also resolve a target within a session that has unsettled entries. The bug is open.
+**Attempt.** Extending the window to the first exempt entry sent a tombstone in a unit test. On three real nodes the revocation still failed in 2 of 2 runs, so the change was dropped. A fix must also resolve a target within a session that has unsettled entries.
 
-**Test.** `TestPipelineSendsAnExemptEntryAfterAFillerThatGetsOverloaded` in `client`, expected to fail.
+**Fix.** [The Writer now marks the fillers that such an entry waits for](bugs/unanswered-event-blocked-a-writers-revocations.md).

@@ -15,7 +15,7 @@ func TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation(t *testing.T)
 	node.config.ReserveBytes = math.MaxInt64
 	c.startNodes(node)
 	c.findLeader()
-	signFiller := func() []byte { return admin.signEntry(entry.Entry{Kind: entry.KindEvents}) }
+	signFiller := func() []byte { return admin.signEntry(entry.Entry{Kind: entry.KindEvents, Continues: true}) }
 	signRevocation := func(grant uint64) []byte {
 		return admin.signEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: grant}})
 	}

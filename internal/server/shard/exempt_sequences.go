@@ -10,11 +10,6 @@ import (
 // maxExemptSessions bounds the memory of an exemptSequenceTracker, which is reset when it is full.
 const maxExemptSessions = 1024
 
-// isExemptFromReserve reports whether entries of kind are saved while the disk is below reserve_bytes.
-func isExemptFromReserve(kind entry.Kind) bool {
-	return kind == entry.KindRevoke || kind == entry.KindRevokeKey || kind == entry.KindRotate || kind == entry.KindTombstone
-}
-
 type sessionKey struct {
 	grant   uint64
 	stream  uint8
@@ -37,7 +32,7 @@ func (t *exemptSequenceTracker) recordSubmissions(submissions []replica.Submissi
 	defer t.mutex.Unlock()
 	for _, submission := range submissions {
 		submitted := &submission.Prepared.Entry
-		if !isExemptFromReserve(submitted.Kind) {
+		if !submitted.Kind.IsExemptFromReserve() {
 			continue
 		}
 		if t.maxSequences == nil || len(t.maxSequences) >= maxExemptSessions {
@@ -48,12 +43,13 @@ func (t *exemptSequenceTracker) recordSubmissions(submissions []replica.Submissi
 	}
 }
 
-// isRequiredFiller reports whether e is a filler that precedes a recorded entry of its session.
+// isRequiredFiller reports whether e is a filler that precedes a recorded entry of its session, or that lacks the continues
+// flag. A Writer omits that in a session's first entry, and while an exempt entry waits that it cannot send yet.
 func (t *exemptSequenceTracker) isRequiredFiller(e *entry.Entry) bool {
 	if e.Kind != entry.KindEvents || len(e.Events) > 0 {
 		return false
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return e.Sequence < t.maxSequences[getSessionKey(e)]
+	return !e.Continues || e.Sequence < t.maxSequences[getSessionKey(e)]
 }

@@ -101,7 +101,7 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 	submissions = slices.DeleteFunc(submissions, func(submission replica.Submission) bool {
 		refusal := belowReserve
 		switch submitted := &submission.Prepared.Entry; {
-		case isExemptFromReserve(submitted.Kind), s.exemptSequences.isRequiredFiller(submitted):
+		case submitted.Kind.IsExemptFromReserve(), s.exemptSequences.isRequiredFiller(submitted):
 			refusal = nil
 		case submitted.Kind == entry.KindGrant:
 			refusal = exhausted
