@@ -268,20 +268,46 @@ func (c *Client) PlanRevocation(ctx context.Context, shard entry.ShardName, key 
 
 // PlanRotation is PlanRevocation for the entries that move the live grants that oldKey has accepted to
 // newKey. They keep their order, so newKey signs under the same one.
+//
+// While a port cannot learn which grants oldKey has accepted, it adds those that the Client's key has issued. The
+// rotation of any other would make newKey accept it.
 func (c *Client) PlanRotation(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey) ([]entry.Entry, error) {
 	// Unlike ListAcceptedGrants, this lets no single replica omit a grant.
 	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey})
 	if err != nil {
 		return nil, err
 	}
-	if state.incompleteAcceptance != nil {
-		return nil, state.incompleteAcceptance
+	grants := state.listDelegatedGrants()
+	if failure := state.incompleteAcceptance; failure != nil {
+		if grants, err = c.addIssuedGrants(ctx, shard, oldKey, grants); err != nil {
+			return nil, err
+		}
+		if len(grants) == 0 {
+			return nil, entry.Errorf(failure.Code, "%s; select the key's own grant with --grant, or let its issuer rotate it", failure.Message)
+		}
 	}
 	var entries []entry.Entry
-	for _, grant := range state.listDelegatedGrants() {
+	for _, grant := range grants {
 		entries = append(entries, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: grant.Position, PublicKey: newKey}})
 	}
 	return entries, nil
+}
+
+// addIssuedGrants returns the live grants of key that are in accepted, or whose parent the Client's key holds.
+func (c *Client) addIssuedGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey, accepted []HeldGrant) ([]HeldGrant, error) {
+	issuers, err := c.listGrants(ctx, shard, newHeldGrantsQuery(c.signer.GetPublicKey()))
+	if err != nil {
+		return nil, err
+	}
+	isAccepted, isIssuer := map[uint64]bool{}, map[uint64]bool{}
+	for _, grant := range accepted {
+		isAccepted[grant.Position] = true
+	}
+	for _, grant := range issuers {
+		isIssuer[grant.Position] = true
+	}
+	held, err := c.listGrants(ctx, shard, newHeldGrantsQuery(key))
+	return slices.DeleteFunc(held, func(grant HeldGrant) bool { return !isAccepted[grant.Position] && !isIssuer[grant.Parent] }), err
 }
 
 // Attest appends the statement that the Client's key computed a snapshot.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -70,15 +71,19 @@ func (c *Client) checkHeldGrants(ctx context.Context, pattern entry.ShardName, o
 }
 
 func (c *Client) checkShardGrants(ctx context.Context, shard entry.ShardName, oldKey, newKey entry.PublicKey, planned []entry.Entry) error {
-	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true})
+	state, err := c.getFormerGrants(ctx, shard, oldKey)
 	if err != nil {
 		return err
 	}
 	var remaining []string
 	pendingKey := oldKey.DerivePendingKey()
+	listIssuers := sync.OnceValue(func() map[string]bool { return c.listIssuerKeys(ctx, shard.GetCountry(), oldKey) })
 	for _, grant := range state.formerGrants {
 		if slices.Equal(grant.GetPublicKey(), pendingKey[:]) {
-			remaining = append(remaining, fmt.Sprintf("grant %d, a pending copy from an unfinished 'shard copy-grants'", grant.GetPosition()))
+			// Anyone can issue a grant to a pending key, but only an issuer of oldKey copies one.
+			if parentKey := state.parentKeys[grant.GetPosition()]; newKey == (entry.PublicKey{}) || parentKey == nil || listIssuers() == nil || listIssuers()[string(parentKey)] {
+				remaining = append(remaining, fmt.Sprintf("grant %d, a pending copy from an unfinished 'shard copy-grants'", grant.GetPosition()))
+			}
 		} else if !slices.Equal(grant.GetPublicKey(), newKey[:]) {
 			remaining = append(remaining, fmt.Sprintf("grant %d, rotated to key %x at position %d", grant.GetPosition(), grant.GetPublicKey(), grant.GetRotatedAt()))
 		}
@@ -100,10 +105,53 @@ func (c *Client) checkShardGrants(ctx context.Context, shard entry.ShardName, ol
 		len(remaining), oldKey, shard, strings.Join(remaining[:min(len(remaining), maxNamedGrants)], "; "))
 }
 
+// getFormerGrants returns the live grants that key holds or has held in shard, with the parents' keys on which a majority agrees.
+func (c *Client) getFormerGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) (*writerState, error) {
+	states, err := c.listAgreedStates(ctx, shard, stateQuery{publicKey: key, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true}, isSameRevokedKey)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range states[1:] {
+		maps.DeleteFunc(states[0].parentKeys, func(position uint64, parentKey []byte) bool { return !slices.Equal(parentKey, other.parentKeys[position]) })
+	}
+	return states[0], nil
+}
+
+// listIssuerKeys returns the keys that can copy a live grant which key holds or has held in country. It
+// returns nil if they are unknown, or if the root keys have issued one, which every operator can copy.
+func (c *Client) listIssuerKeys(ctx context.Context, country string, key entry.PublicKey) map[string]bool {
+	pattern := entry.ShardName(country + "/*")
+	shards, isConfirmed, err := c.ResolveKnownShards(ctx, string(pattern))
+	if err != nil || !isConfirmed {
+		return nil
+	}
+	pendingKey, rootKey, isIssuer := key.DerivePendingKey(), entry.PublicKey{}, map[string]bool{}
+	for _, state := range MapShards(includeRegistry(pattern, shards), func(shard entry.ShardName) *writerState {
+		state, _ := c.getFormerGrants(ctx, shard, key) // The caller then counts every pending copy.
+		return state
+	}) {
+		if state == nil {
+			return nil
+		}
+		for _, grant := range state.listDelegatedGrants() {
+			isIssuer[string(state.parentKeys[grant.Position])] = true
+		}
+		for _, grant := range state.formerGrants {
+			if parentKey := state.parentKeys[grant.GetPosition()]; parentKey == nil || !slices.Equal(grant.GetPublicKey(), pendingKey[:]) {
+				isIssuer[string(parentKey)] = true
+			}
+		}
+	}
+	if isIssuer[""] || isIssuer[string(rootKey[:])] {
+		return nil
+	}
+	return isIssuer
+}
+
 // isGrantRotated reports whether oldKey has held the live grant at position, and newKey holds it now.
 // It needs the permission of ListGrants for oldKey.
 func (c *Client) isGrantRotated(ctx context.Context, shard entry.ShardName, position uint64, oldKey, newKey entry.PublicKey) (bool, error) {
-	state, err := c.getAgreedGrants(ctx, shard, stateQuery{publicKey: oldKey, includeUnaccepted: true, ignoreAcceptance: true, includeFormer: true})
+	state, err := c.getFormerGrants(ctx, shard, oldKey)
 	if err != nil {
 		return false, err
 	}

@@ -79,6 +79,7 @@ type writerState struct {
 	revokedKey       *api.RevokedKey
 	inheritedCreator uint64
 	missedGrants     []uint64
+	parentKeys       map[uint64][]byte
 	// isPartial reports that the key has further grants.
 	isPartial bool
 	// incompleteAcceptance is not nil if a port could not learn from its country's shard whether the key has accepted further grants.
@@ -309,7 +310,7 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 	if isFirst {
 		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
 		s.formerGrants, s.successors, s.missedGrants = response.GetFormerGrants(), response.GetSuccessors(), response.GetMissedGrants()
-		s.revokedKey, s.inheritedCreator = response.GetRevokedKey(), response.GetInheritedCreator()
+		s.revokedKey, s.inheritedCreator, s.parentKeys = response.GetRevokedKey(), response.GetInheritedCreator(), response.GetParentKeys()
 		if ended := response.GetEndedGrant(); ended != nil {
 			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
 			s.revokedAt = response.GetRevokedAt()

@@ -237,29 +237,19 @@ func TestFormerKeyOfAnotherLiveBrokerIsNotSuggested(t *testing.T) {
 	}
 }
 
-// In both cases the stolen key of "broker" gets a grant from another broker or from the operator, and rotates it to a key that the operator revokes.
+// The broker has no grant in this shard. Its stolen key gets one from another broker, and rotates it to a key that the operator revokes.
 func TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
-	for _, isSecondLevel := range []bool{true, false} {
-		t.Run(fmt.Sprint("second level ", isSecondLevel), func(t *testing.T) {
-			log, copied := newLogWithLinkedCopy(t)
-			issuer := log.Admin
-			if isSecondLevel {
-				log.Admin.Rotate(requireGrantVerdict(t, log.Admin, "broker", "broker", 2, ""), logtest.NewSigner("successor"))
-			} else {
-				issuer = requireGrantVerdict(t, log.Admin, "rival", "rival", 2, "")
-			}
-			stolen := requireGrantVerdict(t, issuer, "broker", "another subject", 1, "")
-			stolen.Rotate(stolen, logtest.NewSigner("revoked"))
-			state, formerNames := log.CopyVerifier(), []string{}
-			if slices.Contains(state.GetRevocations().ListRevocationFormerKeys(getNamedKey("revoked"), log.Admin.GetPublicKey(), state.GetTimestamp()), getNamedKey("broker")) {
-				formerNames = append(formerNames, "broker")
-			}
-			requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked", formerNames...)), "")
-			var err error
-			if _, isLive := log.CopyVerifier().FindLiveGrant(copied.Grant); !isLive {
-				err = fmt.Errorf("the revocation with former keys %q ended the copy at position %d", formerNames, copied.Grant)
-			}
-			testutil.ExpectFailure(t, "ended the copy", err)
-		})
+	log, copied := newLogWithLinkedCopy(t)
+	stolen := requireGrantVerdict(t, requireGrantVerdict(t, log.Admin, "rival", "rival", 2, ""), "broker", "another subject", 1, "")
+	stolen.Rotate(stolen, logtest.NewSigner("revoked"))
+	state, formerNames := log.CopyVerifier(), []string{}
+	if slices.Contains(state.GetRevocations().ListRevocationFormerKeys(getNamedKey("revoked"), log.Admin.GetPublicKey(), state.GetTimestamp()), getNamedKey("broker")) {
+		formerNames = append(formerNames, "broker")
 	}
+	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked", formerNames...)), "")
+	var err error
+	if _, isLive := log.CopyVerifier().FindLiveGrant(copied.Grant); !isLive {
+		err = fmt.Errorf("the revocation with former keys %q ended the copy at position %d", formerNames, copied.Grant)
+	}
+	testutil.ExpectFailure(t, "ended the copy", err)
 }

@@ -26,6 +26,7 @@ type Revocations interface {
 	GetRevocation(digest entry.Hash) *Revocation
 	GetCoverage(revocation *Revocation, issuerPosition uint64) authority.Coverage
 	CheckBars(revocations []*Revocation, issuerPosition uint64) *entry.Error
+	CheckReplacedIssuerKey(key entry.PublicKey, issuerPosition uint64, timestamp int64) *entry.Error
 	HasCurrentSigner(e *entry.Entry, timestamp int64) bool
 	ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) []entry.PublicKey
 	ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant

@@ -2,6 +2,7 @@ package writerstate_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -239,4 +240,42 @@ func TestPortRefusesAGrantFromTheCreatorThatTheKeyRefusesInTheCountrysShard(t *t
 		err = errors.New("the key accepts the creator's grant during the outage")
 	}
 	testutil.ExpectFailure(t, "the key accepts the creator's grant during the outage", err)
+}
+
+// The key's first broker renews its subject after the key has begun to use a second broker's.
+func TestKeyWithoutAPinAcceptsALateRenewalOfItsEarlierSubject(t *testing.T) {
+	log, signer := logtest.NewCountry(t, "nl").CreateShard("nl"), logtest.NewSigner("scanner")
+	key, delegation := signer.GetPublicKey(), entry.PermissionAppend|entry.PermissionGrant
+	first, second := log.Admin.Delegate(entry.Grant{Subject: "first", Permissions: delegation, Depth: 1}), log.Admin.Delegate(entry.Grant{Subject: "second", Permissions: delegation, Depth: 1})
+	for index, broker := range []*logtest.Writer{first, second} {
+		holder := log.NewWriter(issueAppendGrant(broker, key, fmt.Sprint("gate-", index)), signer)
+		holder.AppendEvent("scan", "box", "")
+		broker.Revoke(holder)
+	}
+	renewal, history, firstKey := issueAppendGrant(first, key, "gate-0"), writerstate.History{Store: &logStore{log: log}, Index: &writerstate.Index{}}, first.GetPublicKey()
+	testutil.RequireNoError(t, checkAccepted(renewal, listAccepted(log, history, key, &api.Pin{Issuer: firstKey[:], Subject: "gate-0"})))
+	testutil.ExpectFailure(t, "the key has not accepted", checkAccepted(renewal, listAccepted(log, history, key)))
+}
+
+// The key has changed brokers in the country's shard, after its last entry in the port.
+func TestKeyWithoutAPinAcceptsInAPortTheSubjectThatItUsedLast(t *testing.T) {
+	country, signer := logtest.NewCountry(t, "nl").CreateShard("nl"), logtest.NewSigner("scanner")
+	key, delegation := signer.GetPublicKey(), entry.PermissionAppend|entry.PermissionGrant
+	former, present := country.Admin.Delegate(entry.Grant{Subject: "former", Permissions: delegation, Depth: 1}), country.Admin.Delegate(entry.Grant{Subject: "present", Permissions: delegation, Depth: 1})
+	port := country.OpenPort("nl/ams")
+	portIssuer := port.GetInheritedWriter(former)
+	holder := port.NewWriter(issueAppendGrant(portIssuer, key, "gate-0"), signer)
+	holder.AppendEvent("scan", "box", "")
+	portIssuer.Revoke(holder)
+	country.NewWriter(issueAppendGrant(present, key, "gate-1"), signer).AppendEvent("scan", "box", "")
+	position, history, presentKey := issueAppendGrant(port.GetInheritedWriter(present), key, "gate-1"), newPortHistory(port, country, key), present.GetPublicKey()
+	testutil.RequireNoError(t, checkAccepted(position, listAccepted(port, history, key, &api.Pin{Issuer: presentKey[:], Subject: "gate-1"})))
+	testutil.ExpectFailure(t, "the key has not accepted", checkAccepted(position, listAccepted(port, history, key)))
+}
+
+func checkAccepted(position uint64, accepted []uint64) error {
+	if !slices.Contains(accepted, position) {
+		return fmt.Errorf("the key has not accepted grant %d, only %v", position, accepted)
+	}
+	return nil
 }

@@ -40,9 +40,11 @@ type Query struct {
 	// ancestors has their issuers and the root keys, by position.
 	ancestors map[uint64]verifier.Grant
 	// targetIssuers has the issuers of each target that exists.
-	targetIssuers    map[uint64][]entry.Issuer
-	rotated          []entry.GrantState
-	pendingCopies    []verifier.Grant
+	targetIssuers map[uint64][]entry.Issuer
+	rotated       []entry.GrantState
+	pendingCopies []verifier.Grant
+	// parentKeys has the parents' keys of held, rotated and pendingCopies, by the parent's position.
+	parentKeys       map[uint64]entry.PublicKey
 	openedAt         uint64
 	inheritedCreator uint64
 	revokedKey       *api.RevokedKey
@@ -90,6 +92,17 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 		q.rotated, q.pendingCopies = state.ListRotatedGrants(), slices.DeleteFunc(state.ListGrantsOf(key.DerivePendingKey()), func(grant verifier.Grant) bool {
 			return recorded.CheckBars(recorded.ListRevocationsOf(key), grant.Parent) != nil
 		})
+		q.parentKeys = map[uint64]entry.PublicKey{}
+		addParent := func(position uint64) {
+			parent, _ := state.GetGrant(position)
+			q.parentKeys[position] = parent.PublicKey
+		}
+		for _, grant := range slices.Concat(q.held, q.pendingCopies) {
+			addParent(grant.Parent)
+		}
+		for i := range q.rotated {
+			addParent(q.rotated[i].Parent)
+		}
 	}
 	return q, nil
 }
@@ -152,8 +165,37 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 		}
 	}
 	response.RevokedKey, response.InheritedCreator = q.completeRevokedKey(history), q.inheritedCreator
-	response.FormerGrants, err = q.listFormerGrants(history)
+	if response.FormerGrants, err = q.listFormerGrants(history); q.request.IncludeFormer {
+		response.ParentKeys = q.listParentKeys(response.FormerGrants)
+	}
 	return response, err
+}
+
+// listParentKeys maps the positions of former and of the first live held grants to the keys of their parents.
+// It omits all if former may be incomplete.
+func (q *Query) listParentKeys(former []*api.FormerGrant) map[uint64][]byte {
+	if len(former) == maxFormerGrants {
+		return nil
+	}
+	keys, isFormer := map[uint64][]byte{}, map[uint64]bool{}
+	for _, grant := range former {
+		isFormer[grant.Position] = true
+	}
+	addGrant := func(grant *entry.GrantState, isListed bool) {
+		if key := q.parentKeys[grant.Parent]; isListed {
+			keys[grant.Position] = key[:]
+		}
+	}
+	for i := range q.held {
+		addGrant(&q.held[i].GrantState, len(keys) < maxFormerGrants && q.held[i].IsLive(q.timestamp))
+	}
+	for i := range q.pendingCopies {
+		addGrant(&q.pendingCopies[i].GrantState, isFormer[q.pendingCopies[i].Position])
+	}
+	for i := range q.rotated {
+		addGrant(&q.rotated[i], isFormer[q.rotated[i].Position])
+	}
+	return keys
 }
 
 func (q *Query) listSuccessors(history History) (*api.Successors, error) {

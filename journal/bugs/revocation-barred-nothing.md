@@ -22,4 +22,4 @@ The client, the tracker and `status` each inferred whether a key was barred. `St
 **Cost.** Three protocol fields, which 9733fbdfae7e ignores, and no change of a verdict. `revoke 'nl/*'` also sends its entry to the shards that did not need it.
 A reinstatement applies to the shards that it names, so a later shard needs `--reinstate` again unless it inherits or copies the grant.
 
-**Still open.** `rotate` takes effect but fails while its key has a pending copy, whoever issued it (`TestStrangersPendingCopyDoesNotFailARotation`). A rotation bars nothing, so that copy could still reach the old key.
+A rotation bars nothing, so [it needed another fix](strangers-pending-copy-failed-a-rotation.md) for a stranger's pending copy.

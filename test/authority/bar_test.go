@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -138,12 +137,21 @@ func TestStrangersPendingCopyDoesNotFailARotation(t *testing.T) {
 	f.issueGrant("admin", "nl/*", "stranger", "append,read,grant")
 	f.issueGrant("admin", "nl/*", "scanner", "append")
 	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("scanner").GetPublicKey().DerivePendingKey().String(), "--subject", "other", "--allow", "append").RequireExitCode(t, 0)
-	var err error
-	if result := f.Run("", "rotate", "nl/*", "--public-key", f.getKey("scanner"), "--new-public-key", f.getKey("successor")); result.ExitCode != 0 {
-		err = errors.New(result.String())
-	}
+	f.runAs("scanner", "rotate", "nl/*", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
 	f.appendEvent("successor", "nl/rtm")
-	testutil.ExpectFailure(t, "a pending copy", err)
+
+	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("successor").GetPublicKey().DerivePendingKey().String(), "--subject", "scanner", "--allow", "append").RequireExitCode(t, 0)
+	f.MustRun("", "rotate", "nl/rtm", "--public-key", f.getKey("successor"), "--new-public-key", f.getKey("third"))
+	f.appendEvent("third", "nl/rtm")
+}
+
+func TestPendingCopyOfAnIssuerInAnotherShardFailsARotation(t *testing.T) {
+	f := startFixture(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("admin", "nl/rtm", "scanner", "append")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	f.runAs("broker", "grant", "nl/rtm", "--public-key", f.getSigner("scanner").GetPublicKey().DerivePendingKey().String(), "--subject", "scanner", "--allow", "append").RequireExitCode(t, 0)
+	f.requireRefusal("a pending copy", "scanner", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor"))
 }
 
 func TestStatusNamesAGrantWhoseShardLacksTheSignersRotation(t *testing.T) {

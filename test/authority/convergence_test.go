@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -106,6 +107,13 @@ func TestRevocationEndsTheFlattenedCopiesOfABrokerThatRotatedInAnotherShard(t *t
 	f.requireGrantCounts("nl/rtm", map[string]int{"second-scanner": 0, "third-scanner": 0})
 }
 
+func (f *fixture) checkNoLiveGrant(name string, shard entry.ShardName) error {
+	if len(testutil.Must(f.Client.ListGrants(harness.NewContext(f.t), shard, f.getSigner(name).GetPublicKey()))) > 0 {
+		return errors.New("the grant is live")
+	}
+	return nil
+}
+
 // waitForLiveCopyReport waits until status fails and names the live grant of name in shard.
 func (f *fixture) waitForLiveCopyReport(name string, shard entry.ShardName) {
 	f.t.Helper()
@@ -128,6 +136,7 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	f.revokeDuringOutage(spare, "first-successor")
 	f.waitUntilRevoked("first-scanner", "nl/rtm")
 	f.waitForLiveCopyReport("first-scanner", "nl")
+	testutil.ExpectFailure(t, "the grant is live", f.checkNoLiveGrant("first-scanner", "nl"))
 
 	// The checkpoint prunes the rotation, and the restart discards the result of the comparison.
 	f.MustRun("", "checkpoint", "nl/rtm")
@@ -188,6 +197,7 @@ func TestStatusReportsARevocationWhoseSignerWasReplaced(t *testing.T) {
 		result := f.Run("", "status", "--check")
 		return result.ExitCode != 0 && strings.Contains(result.Stdout, "revocation_missing")
 	})
+	testutil.ExpectFailure(t, "the grant is live", f.checkNoLiveGrant("stolen", "nl/rtm"))
 	f.runAs("successor", "revoke", "nl/rtm", "--public-key", f.getKey("stolen")).RequireExitCode(t, 0)
 	f.MustRun("", "status", "--wait")
 }
@@ -263,4 +273,20 @@ func TestRevokingABrokerEndsTheFlattenedCopiesOfItsScanners(t *testing.T) {
 	f.runAsRoot("revoke", "nl/*", "--public-key", f.getKey("third-broker"))
 	f.requireGrantCounts("nl/rtm", map[string]int{"second-scanner": 0, "third-scanner": 0, "inspector": 1})
 	f.requireRefusal("key_revoked", "admin", "grant", "nl", "--public-key", f.getKey("second-broker"), "--subject", "broker", "--allow", "append")
+}
+
+func TestReplacedKeyOfABrokerWithFlattenedCopiesGetsNoOtherGrantFromAnOperator(t *testing.T) {
+	f := startInitialLevelFixture(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("admin", "nl/*", "rival", "append,read,grant")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	f.issueGrant("admin", "nl/rtm", "scanner", "append")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("broker"), "--new-public-key", f.getKey("successor"))
+	f.requireRefusal("invalid_key", "admin", "grant", "nl/rtm", "--public-key", f.getKey("broker"), "--subject", "other", "--allow", "append,grant")
+	f.requireRefusal("invalid_key", "rival", "rotate", "nl/rtm", "--new-public-key", f.getKey("broker"))
+	f.appendEvent("scanner", "nl/rtm")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("successor"))
+	f.requireGrantCounts("nl/rtm", map[string]int{"scanner": 0})
+	f.issueGrant("admin", "nl/rtm", "broker", "append", "--subject", "other")
 }

@@ -110,3 +110,32 @@ func TestPortRotatesAnUnusedKeyWithoutItsCountryShard(t *testing.T) {
 	_, err := f.Client.PlanRotation(harness.NewContext(t), port, scanner.GetSigner().GetPublicKey(), entry.GenerateSigner().GetPublicKey())
 	testutil.ExpectFailure(t, "reaches no majority of shard nl, which knows the grants", err)
 }
+
+func TestPortRotatesTheGrantsThatDoNotDependOnItsCountryShard(t *testing.T) {
+	f, countryNode, spareNode := startSeparatedFixture(t)
+	ctx, broker := harness.NewContext(t), testutil.Must(f.Client.WithKey(entry.GenerateSigner()))
+	defer broker.Close()
+	brokerGrant := entry.Grant{PublicKey: broker.GetSigner().GetPublicKey(), Subject: "broker", Permissions: entry.PermissionAppend | entry.PermissionRead | entry.PermissionGrant, Depth: 1}
+	testutil.RequireNoError(t, f.Client.Grant(ctx, country, brokerGrant)[0].Err)
+	unused, direct := f.addKey(broker, "unused", 0).GetSigner().GetPublicKey(), f.addKey(f.Client, "direct", 0).GetSigner().GetPublicKey()
+	testutil.RequireNoError(t, broker.Grant(ctx, country, entry.Grant{PublicKey: direct, Subject: "forged", Permissions: entry.PermissionAppend})[0].Err)
+	f.MustRun("", "shard", "create", "NLAMS", "--nodes", spareNode.Name)
+	f.requireSavedIn(port, f.openWriter(f.Client))
+	countryNode.Kill()
+	requireSubject := func(key entry.PublicKey, subject string) {
+		t.Helper()
+		if held := testutil.Must(f.Client.ListGrants(ctx, port, key)); len(held) != 1 || held[0].Subject != subject {
+			t.Fatalf("key %s holds %+v, expected only the grant of %q", key, held, subject)
+		}
+	}
+
+	successor := entry.GenerateSigner().GetPublicKey()
+	testutil.RequireNoError(t, testutil.Must(broker.Rotate(ctx, port, unused, successor))[0].Err)
+	requireSubject(successor, "unused")
+
+	successor = entry.GenerateSigner().GetPublicKey()
+	_, err := f.Client.Rotate(ctx, port, direct, successor)
+	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
+	requireSubject(successor, "direct")
+	requireSubject(direct, "forged")
+}

@@ -1049,7 +1049,10 @@ type GetWriterStateResponse struct {
 	// grants. If none of grants allows an entry, repeat the call instead of refusing the entry.
 	IsAcceptanceIncomplete bool `protobuf:"varint,82,opt,name=is_acceptance_incomplete,json=isAcceptanceIncomplete,proto3" json:"is_acceptance_incomplete,omitempty"`
 	// The live grants of all keys that a revocation was meant to end, without their descendants. Replicas may differ.
-	MissedGrants  []uint64 `protobuf:"varint,120,rep,packed,name=missed_grants,json=missedGrants,proto3" json:"missed_grants,omitempty"`
+	MissedGrants []uint64 `protobuf:"varint,120,rep,packed,name=missed_grants,json=missedGrants,proto3" json:"missed_grants,omitempty"`
+	// With include_former, the present key of the parent of each of former_grants,
+	// and of the key's first 1,000 live grants, by the grant's position. It is zero for the root keys.
+	ParentKeys    map[uint64][]byte `protobuf:"bytes,121,rep,name=parent_keys,json=parentKeys,proto3" json:"parent_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1188,13 @@ func (x *GetWriterStateResponse) GetIsAcceptanceIncomplete() bool {
 func (x *GetWriterStateResponse) GetMissedGrants() []uint64 {
 	if x != nil {
 		return x.MissedGrants
+	}
+	return nil
+}
+
+func (x *GetWriterStateResponse) GetParentKeys() map[uint64][]byte {
+	if x != nil {
+		return x.ParentKeys
 	}
 	return nil
 }
@@ -3549,7 +3559,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x15include_missed_grants\x18x \x01(\bR\x13includeMissedGrants\"7\n" +
 	"\x03Pin\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\xe5\x05\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xfa\x06\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -3572,7 +3582,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"revokedKey\x12+\n" +
 	"\x11inherited_creator\x18Q \x01(\x04R\x10inheritedCreator\x128\n" +
 	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\x12#\n" +
-	"\rmissed_grants\x18x \x03(\x04R\fmissedGrants\"\xe3\x03\n" +
+	"\rmissed_grants\x18x \x03(\x04R\fmissedGrants\x12T\n" +
+	"\vparent_keys\x18y \x03(\v23.chainlog.v1.GetWriterStateResponse.ParentKeysEntryR\n" +
+	"parentKeys\x1a=\n" +
+	"\x0fParentKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe3\x03\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
@@ -3788,7 +3803,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3834,6 +3849,7 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*CheckReadPermissionResponse)(nil), // 41: chainlog.v1.CheckReadPermissionResponse
 	(*RelayOffer)(nil),                  // 42: chainlog.v1.RelayOffer
 	(*Relay)(nil),                       // 43: chainlog.v1.Relay
+	nil,                                 // 44: chainlog.v1.GetWriterStateResponse.ParentKeysEntry
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3851,45 +3867,46 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	15, // 12: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
 	16, // 13: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
 	13, // 14: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
-	14, // 15: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
-	14, // 16: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
-	1,  // 17: chainlog.v1.RevokedKey.reinstatement_refusal:type_name -> chainlog.v1.Error
-	19, // 18: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	28, // 19: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	31, // 20: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 21: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 22: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 23: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 24: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 25: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	20, // 26: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	22, // 27: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	24, // 28: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	26, // 29: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	29, // 30: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	32, // 31: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	34, // 32: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	36, // 33: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	38, // 34: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	40, // 35: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 36: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 37: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	12, // 38: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	21, // 39: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	23, // 40: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	25, // 41: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	27, // 42: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	30, // 43: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	33, // 44: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	35, // 45: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	37, // 46: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	39, // 47: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	41, // 48: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	44, // 15: chainlog.v1.GetWriterStateResponse.parent_keys:type_name -> chainlog.v1.GetWriterStateResponse.ParentKeysEntry
+	14, // 16: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
+	14, // 17: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
+	1,  // 18: chainlog.v1.RevokedKey.reinstatement_refusal:type_name -> chainlog.v1.Error
+	19, // 19: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	28, // 20: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	31, // 21: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 22: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 23: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 24: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	8,  // 25: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	10, // 26: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	20, // 27: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	22, // 28: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	24, // 29: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	26, // 30: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	29, // 31: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	32, // 32: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	34, // 33: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	36, // 34: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	38, // 35: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	40, // 36: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 37: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	9,  // 38: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	12, // 39: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	21, // 40: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	23, // 41: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	25, // 42: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	27, // 43: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	30, // 44: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	33, // 45: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	35, // 46: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	37, // 47: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	39, // 48: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	41, // 49: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	37, // [37:50] is the sub-list for method output_type
+	24, // [24:37] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3916,7 +3933,7 @@ func file_chainlog_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -3,14 +3,17 @@ package revocations
 import (
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -22,7 +25,8 @@ import (
 //  3. A shard admits a grant exactly if each revocation that covers the issuer's role is lifted for it there.
 //  4. A live grant with an unlifted revocation ends as soon as its shard is available, or else the shard reports it.
 //     The shard refuses a reinstatement above such a grant.
-//  5. No other grant ends or is reported, unless it expires.
+//  5. No other grant ends or is reported, unless it expires. A copy skips exactly the reported grants.
+//  6. A restart of the node changes none of this, whichever shards are down.
 
 const (
 	operatorRole = 0
@@ -64,6 +68,7 @@ type countryModel struct {
 	random      *rand.Rand
 	country     *logtest.Country
 	pool        *Pool
+	file        *File
 	shards      []*modelShard
 	revocations []*modelRevocation
 	// counts has the number of times that each outcome occurred.
@@ -198,6 +203,21 @@ func (m *countryModel) checkShard(shard *modelShard) {
 	if actual := shard.tracker.findMissedGrants(now); !maps.Equal(actual, expected) || (shard.tracker.CheckConvergence(now) != nil) != (len(expected) > 0) {
 		m.t.Fatalf("%s reports the grants %v, expected %v", shard.log.Name, actual, expected)
 	}
+	if actual := shard.tracker.ListMissedGrants(state, now); !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(maps.Keys(expected))) {
+		m.t.Fatalf("a copy from %s skips the grants %v, expected %v", shard.log.Name, actual, expected)
+	}
+}
+
+// restartNode replaces the pool by the content of its file and the revocations of the available shards.
+func (m *countryModel) restartNode() {
+	testutil.RequireNoError(m.t, m.file.appendUnstored())
+	m.pool = NewPool(m.country.Registry.ID)
+	m.file = OpenFile(m.pool, m.file.path, slog.New(slog.DiscardHandler))
+	for _, shard := range m.shards {
+		if shard.tracker = NewTracker(m.pool); !shard.isDown {
+			m.pool.AddRecorded(shard.tracker.TakeRecorded(shard.log.CopyVerifier()))
+		}
+	}
 }
 
 func (m *countryModel) runStep(step int) {
@@ -235,10 +255,13 @@ func TestAdmissionAndStatusMatchTheModelOfRevocations(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			country := logtest.NewCountry(t, "nl")
 			m := &countryModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), country: country, pool: NewPool(country.Registry.ID), counts: counts}
+			m.file = OpenFile(m.pool, filepath.Join(t.TempDir(), "revocations"), slog.New(slog.DiscardHandler))
 			m.addShard()
 			m.addShard()
 			for step := range 60 {
-				m.runStep(step)
+				if m.runStep(step); step%20 == 15 {
+					m.restartNode()
+				}
 			}
 		})
 	}
