@@ -112,7 +112,9 @@ func (c *Client) getFormerGrants(ctx context.Context, shard entry.ShardName, key
 		return nil, err
 	}
 	for _, other := range states[1:] {
-		maps.DeleteFunc(states[0].parentKeys, func(position uint64, parentKey []byte) bool { return !slices.Equal(parentKey, other.parentKeys[position]) })
+		maps.DeleteFunc(states[0].parentKeys, func(position uint64, parentKey []byte) bool {
+			return !slices.Equal(parentKey, other.parentKeys[position])
+		})
 	}
 	return states[0], nil
 }

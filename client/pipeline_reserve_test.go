@@ -38,8 +38,10 @@ func TestPipelineSendsAnExemptEntryAfterAFillerThatGetsOverloaded(t *testing.T) 
 			p.abandonExpired(now, &entry.Error{Code: entry.CodeTimeout})
 			p.takeCompleted()
 			p.push(&pendingEntry{content: entry.Entry{Kind: entry.KindEvents}, queueTime: now, deadline: now.Add(time.Minute)})
-			if !refuseNextBatch() || !refuseNextBatch() || len(p.numbered) != 1 {
-				t.Fatal("the filler has used the reserve for an event")
+			for range 2 {
+				if !refuseNextBatch() || len(p.numbered) != 1 {
+					t.Fatal("the filler has used the reserve for an event")
+				}
 			}
 			p.abandon(p.waiting[0], &entry.Error{Code: entry.CodeTimeout})
 
