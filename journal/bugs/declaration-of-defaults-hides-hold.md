@@ -12,3 +12,4 @@ A first fix refused only a declaration without any content, and a second test sh
 **Tests.** The shared vectors, in `TestCheckOfEventsMatchesTheSharedVectors` and `payload.test.ts`.
 
 **Cost.** A program that writes a declaration without that time, also `{}`, gets `invalid_argument`. Tests that appended `{}` now give a time.
+So does an independent script in which a limited key tries to withdraw a hold with `{}`; with a time, its event is saved and the hold stays.
