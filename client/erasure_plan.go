@@ -40,8 +40,10 @@ type RemainingCopy struct {
 // ErasurePlan is an erasure in one shard.
 type ErasurePlan struct {
 	Shard entry.ShardName
-	// Targets is empty if no key matches.
+	// Targets is empty if no key matches, unless CoversAbandonedKeys is set.
 	Targets []entry.Target
+	// CoversAbandonedKeys means that Targets ends with the keys without events, because a node may keep events of them that a recovery gave up.
+	CoversAbandonedKeys bool
 	// Matches is in the order of Targets, unless SearchErr or ErasureRequest.CoversUnmatchedKeys is set.
 	Matches []ErasureMatch
 	Copies  []RemainingCopy
@@ -122,6 +124,37 @@ func (c *Client) planKeys(ctx context.Context, shard entry.ShardName, spellings 
 		}
 	}
 	return plan, nil
+}
+
+// addAbandonedKeys adds those of keys that have no event to plan, if a recovery of its shard has given up the
+// records of a node that is still registered. That node may be down, so nothing shows which keys it has.
+func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys []string) error {
+	unmatchedKeys := ListUnmatchedKeys(keys, []ErasurePlan{*plan})
+	if len(unmatchedKeys) == 0 {
+		return nil
+	}
+	state, err := c.GetCachedRegistry(ctx, plan.Shard.GetCountry())
+	if err != nil {
+		return err
+	}
+	isRegistered := func(number uint16) bool {
+		_, isFound := state.GetNode(number)
+		return isFound
+	}
+	for record, err := range c.FindRecords(ctx, plan.Shard, Query{Kind: entry.KindEpoch, To: plan.searchedPosition}) {
+		if err != nil {
+			return err
+		}
+		plan.CoversAbandonedKeys = plan.CoversAbandonedKeys || slices.ContainsFunc(record.Entry.Epoch.LostNodes, isRegistered)
+	}
+	if !plan.CoversAbandonedKeys {
+		return nil
+	}
+	shardID, err := c.GetShardID(ctx, plan.Shard)
+	for _, key := range newSpellingList(unmatchedKeys).listDistinct() {
+		plan.Targets = append(plan.Targets, entry.Target{KeyHash: entry.HashKey(shardID, key)})
+	}
+	return err
 }
 
 func (c *Client) matchKeys(ctx context.Context, shard entry.ShardName, spellings spellingList) (ErasurePlan, error) {

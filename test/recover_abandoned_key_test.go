@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -16,18 +15,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// getCommandError returns nil if the command has succeeded.
-func getCommandError(result harness.Result) error {
-	if result.ExitCode == 0 {
-		return nil
-	}
-	return errors.New(result.Stdout + result.Stderr)
-}
-
 func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *testing.T) {
 	t.Parallel()
 	f := startMoveFixture(t)
-	f.MustRun(`{"key":"abandoned","type":"scanned"}`, "append", "nl/rtm")
+	f.MustRun(`{"key":"abandoned","type":"scanned","payload":"`+abandonedPayload+`"}`, "append", "nl/rtm")
 	var uncommittedKey string
 	attemptCount := 0
 	// The leader can resign before the event arrives.
@@ -58,7 +49,10 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 	})
 	f.MustRun("", "shard", "move", "nl/rtm", "--from", f.outgoing.Name, "--to", f.incoming.Name)
 	f.waitForFullReplication(t)
-	testutil.ExpectFailure(t, "0 events matched in nl/rtm", getCommandError(f.Run("", "erase", "nl/rtm", "--key", "abandoned")))
+	f.MustRun("", "erase", "nl/rtm", "--key", "abandoned")
+	if !hasFileWithText(t, f.outgoing.DataDirectory, abandonedPayload) {
+		t.Fatal("the former replica lacks the abandoned event before it has the tombstone")
+	}
 
 	f.MustRun(fmt.Sprintf(`{"key":%q,"type":"scanned"}`, uncommittedKey), "append", "nl/rtm")
 	f.MustRun("", "erase", "nl/rtm", "--key", uncommittedKey)
@@ -71,5 +65,8 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 		_, err = transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
 		return err == nil || strings.Contains(err.Error(), expectedFailure)
 	})
+	if hasFileWithText(t, f.outgoing.DataDirectory, abandonedPayload) {
+		t.Error("the former replica keeps the event of a key that only its abandoned records have")
+	}
 	testutil.ExpectFailure(t, expectedFailure, err)
 }

@@ -49,7 +49,7 @@ names each of them. That check needs the read permission.
 
 It prints how many events each stored key matched, and a receipt for each tombstone. It warns of a
 key without events, and of each other key that keeps a copy of an erased EPCIS event. If no key
-matches, it appends nothing and exits with 3.`,
+matches, it appends nothing and exits with 3, unless a lost node may have events of it.`,
 		Example: `  chainlog erase nl/rtm --key RCXU1234565
   chainlog erase nl/rtm --position 4711 --index 2
   chainlog erase 'nl/*' --from-file keys.txt
@@ -110,14 +110,18 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 		return err
 	}
 	var searchErr error
+	var coversAbandonedKeys bool
 	for _, plan := range plans {
 		searchErr = cmp.Or(searchErr, plan.SpellingErr)
+		if coversAbandonedKeys = coversAbandonedKeys || plan.CoversAbandonedKeys; plan.CoversAbandonedKeys {
+			app.printNotice("A recovery of %s gave up a node's records, so the erasure there also covers the keys without events.", plan.Shard)
+		}
 	}
 	unmatchedKeys := client.ListUnmatchedKeys(keys, plans)
 	for _, key := range unmatchedKeys {
 		app.printNotice("warning: key %q matches no event in %s", key, pattern)
 	}
-	if len(keys) > 0 && len(unmatchedKeys) == len(keys) {
+	if len(keys) > 0 && len(unmatchedKeys) == len(keys) && !coversAbandonedKeys {
 		return cmp.Or[error](searchErr, entry.Errorf(entry.CodeNotFound, "0 events matched in %s; nothing was erased", pattern))
 	}
 	if err := app.applyErasure(ctx, pattern, &request, plans, options); err != nil || searchErr == nil {
