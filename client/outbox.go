@@ -83,7 +83,7 @@ type Outbox struct {
 	// KeepsKeyOrder, if set before Enqueue, leaves a refused entry refused once a later entry with one of its keys is saved or queued.
 	// That applies neither to one with a condition, nor to one that returns with another Fingerprint.
 	KeepsKeyOrder bool
-	// DropsRefusedPayloads, if set before Upload, keeps only the types and keys of a refused entry.
+	// DropsRefusedPayloads, if set before Upload, keeps only the types of a refused entry. Upload still reports its keys, and GetResult "?".
 	// Prune and PruneUnused then also remove the payloads of entries that were refused without it.
 	DropsRefusedPayloads bool
 	// GetOrderGroup, if set before Upload, returns the group of the entry with id, or "" for none. While a group has entries that a

@@ -32,7 +32,21 @@ func TestPruningRemovesThePayloadsOfEarlierRefusals(t *testing.T) {
 		result := testutil.Must(outbox.GetResult([]byte("id")))
 		testutil.RequireCode(t, result.Err, entry.CodeTypeNotAllowed)
 		requireEqual(t, "the payload is absent", len(result.Events[0].Payload) == 0, outbox.DropsRefusedPayloads)
+		requireEqual(t, "the key is absent", string(result.Events[0].Key) == "?", outbox.DropsRefusedPayloads)
 	}
 	testutil.RequireNoError(t, outbox.Close())
 	requireEqual(t, "copies of the payload", bytes.Count(testutil.Must(os.ReadFile(client.GetOutboxPath(directory, "nl/rtm"))), []byte(payload)), 0)
+}
+
+func TestOutboxReportsTheKeyOfARefusedEventAndDoesNotKeepIt(t *testing.T) {
+	f, directory, key := newFixture(t, 1), t.TempDir(), "key of a person"
+	restricted := f.Log.Admin.Delegate(entry.Grant{Subject: "gate", Permissions: entry.PermissionAppend, TypePrefixes: []string{"other_"}})
+	outbox := openOutbox(t, directory)
+	outbox.DropsRefusedPayloads = true
+	testutil.RequireNoError(t, outbox.Enqueue(client.OutboxEntry{ID: []byte("id"), Events: []entry.Event{entry.NewEvent("scan", []byte(key), nil)}}))
+	var reportedKey string
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(restricted.Signers[0]), func(result client.OutboxResult) { reportedKey = string(result.Events[0].Key) }))
+	requireEqual(t, "the reported key", reportedKey, key)
+	testutil.RequireNoError(t, outbox.Close())
+	requireEqual(t, "copies of the key", bytes.Count(testutil.Must(os.ReadFile(client.GetOutboxPath(directory, "nl/rtm"))), []byte(key)), 0)
 }

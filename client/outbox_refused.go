@@ -28,11 +28,14 @@ func computeKeyPrefix(event entry.Event) keyPrefix {
 	return keyPrefix(hash[:])
 }
 
-// encodeWithoutPayloads returns the stored form of a refused entry under DropsRefusedPayloads.
+// droppedKey replaces the key of a refused event, since the encoding needs one.
+const droppedKey = "?"
+
+// encodeWithoutPayloads returns the stored form of a refused entry under DropsRefusedPayloads, which lacks the keys too.
 func encodeWithoutPayloads(events []entry.Event) []byte {
 	events = slices.Clone(events)
 	for index := range events {
-		events[index].Payload = nil
+		events[index].Key, events[index].Payload = []byte(droppedKey), nil
 	}
 	return encodeUnsigned(events)
 }

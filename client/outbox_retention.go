@@ -110,7 +110,7 @@ func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 		hasCountryRecord = hasCountryRecord || record.isInCountry
 		if o.DropsRefusedPayloads && record.outcome == Refused && !record.isLost() {
 			content, err := decodeQueued(record.data)
-			if err == nil && slices.ContainsFunc(content.Events, func(event entry.Event) bool { return len(event.Payload) > 0 }) {
+			if err == nil && slices.ContainsFunc(content.Events, func(event entry.Event) bool { return len(event.Payload) > 0 || string(event.Key) != droppedKey }) {
 				record.data = encodeWithoutPayloads(content.Events)
 				strippedRecords[string(id)] = record.encode()
 			}

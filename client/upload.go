@@ -281,7 +281,11 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 	for i := 0; err == nil && u.onResult != nil && i < len(batch) && batch[i].record.outcome != Unknown; i++ {
 		var result OutboxResult
 		if result, err = u.convertRecord(batch[i].id, &batch[i].record); err == nil {
-			result.Proof = batch[i].proof
+			if result.Proof = batch[i].proof; u.DropsRefusedPayloads && result.Outcome == Refused {
+				for index := range result.Events {
+					result.Events[index].Key = batch[i].content.Events[index].Key
+				}
+			}
 			u.onResult(result)
 		}
 	}
