@@ -42,7 +42,9 @@ type electionTimer struct {
 	campaignAt              time.Duration
 	preVoteCount, termCount int
 	leaderHeardAt           time.Duration
-	nextTransferRequestAt   time.Duration
+	// termStartedAt is that of the last postponeCampaign. lateVoteDelay is how long after it a vote missed its timeout, or 0.
+	termStartedAt, lateVoteDelay time.Duration
+	nextTransferRequestAt        time.Duration
 	// followedAt and followedOffset are the time and the committed bytes at the last change of leader.
 	// isUnfit is the argument of the last YieldLeadership, or nil.
 	isUnfit func() bool
@@ -90,7 +92,7 @@ func (e *electionTimer) getCampaignDelay() time.Duration {
 }
 
 func (e *electionTimer) handleNewLeader() {
-	e.preVoteCount, e.termCount = 0, 0
+	e.preVoteCount, e.termCount, e.lateVoteDelay = 0, 0, 0
 	if !e.isLeader() {
 		e.nextTransferAt, e.transferShift = 0, 0
 	}
@@ -115,8 +117,17 @@ func (e *electionTimer) isAwaitingSuccessor(id uint64) bool {
 
 // postponeCampaign lets the election of a new term finish.
 func (e *electionTimer) postponeCampaign() {
-	e.campaignAt = e.now.Monotonic + e.drawTimeout(voteTimeout<<min(e.termCount/2, maxBackoffShift))
+	e.campaignAt = e.now.Monotonic + e.drawTimeout(voteTimeout<<min(e.termCount/2, maxBackoffShift)) + min(2*e.lateVoteDelay, voteTimeout<<maxBackoffShift)
+	e.termStartedAt, e.lateVoteDelay = e.now.Monotonic, 0
 	e.termCount++
+}
+
+// receiveVoteResponse lets the next term wait for the first voter whose grant of this one has come too late.
+func (r *Replica) receiveVoteResponse(m *raftpb.Message) {
+	if e := &r.election; r.role == raft.StatePreCandidate && m.GetTerm() == r.state.term && !m.GetReject() && e.termCount > 0 && e.lateVoteDelay == 0 {
+		e.lateVoteDelay = r.now.Monotonic - e.termStartedAt
+	}
+	r.step(m)
 }
 
 func (e *electionTimer) resetBackoff() {
@@ -137,6 +148,9 @@ func (r *Replica) tickFollower() {
 	case r.leader != raft.None || !r.mayCampaign():
 	case !r.hasLiveQuorum():
 		e.campaignAt = max(e.campaignAt, r.now.Monotonic+r.election.getCampaignDelay())
+	case r.role == raft.StateCandidate && !r.disk.isTermDurable() && r.now.Monotonic-e.termStartedAt > voteTimeout/2:
+		// The requests for votes wait for a slow sync.
+		e.campaignAt = max(e.campaignAt, r.now.Monotonic+voteTimeout)
 	case r.now.Monotonic >= e.campaignAt && r.disk.isTermDurable():
 		e.campaignAt = r.now.Monotonic + r.drawTimeout(preVoteTimeout<<min(e.preVoteCount/2, maxBackoffShift))
 		e.preVoteCount++

@@ -12,6 +12,9 @@ import (
 const (
 	// heartbeatInterval applies while a live follower lacks an entry or the commit index.
 	heartbeatInterval = 50 * time.Millisecond
+	// unansweredHeartbeatInterval applies instead to the second half of checkQuorumHeartbeats, if the nodes of a majority
+	// are alive. The leader then outlasts a round trip of up to 5 s.
+	unansweredHeartbeatInterval = 500 * time.Millisecond
 	// idleHeartbeatInterval applies otherwise. Failover does not depend on it.
 	idleHeartbeatInterval = 5 * time.Second
 	// slowDiskTimeout is how long the leader's disk may delay receipts before the leader hands over.
@@ -54,6 +57,8 @@ type followerState struct {
 	sentIndex uint64
 	// unansweredIndex is the first entry of the last append, or 0 after an append response, a heartbeat or a new session.
 	unansweredIndex uint64
+	// unansweredTickCount is the number of heartbeats since the follower's last response.
+	unansweredTickCount int
 }
 
 func (l *leaderState) getFollower(id uint64) *followerState {
@@ -78,7 +83,7 @@ func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 	if r.isLeader() && m.GetTerm() == r.state.term && r.membership.hasMember(m.GetFrom()) {
 		follower := r.leadership.getFollower(m.GetFrom())
-		if m.GetType() == raftpb.MsgAppResp {
+		if follower.unansweredTickCount = 0; m.GetType() == raftpb.MsgAppResp {
 			follower.unansweredIndex = 0
 		}
 		if m.GetReject() && m.GetIndex() <= follower.match {
@@ -137,6 +142,13 @@ func (l *leaderState) needsHeartbeat() bool {
 	return l.pipeline.queuedIndex < lastIndex || l.transferee != raft.None || !l.hasLiveQuorum()
 }
 
+// isAwaitingLiveQuorum reports whether unansweredHeartbeatInterval applies.
+func (l *leaderState) isAwaitingLiveQuorum() bool {
+	return !l.membership.hasQuorumOf(func(id uint64) bool {
+		return id == l.state.id || !isPlaceholder(id) && l.getFollower(id).unansweredTickCount < checkQuorumHeartbeats/2
+	}) && l.hasLiveQuorum()
+}
+
 func (r *Replica) tickLeader() {
 	l := &r.leadership
 	if l.transferee != raft.None && r.now.Monotonic >= l.transferDeadline {
@@ -148,10 +160,11 @@ func (r *Replica) tickLeader() {
 	}
 	r.proposeCheckpointTimer()
 	elapsed := r.now.Monotonic - l.heartbeatAt
-	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && r.leadership.needsHeartbeat() {
+	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && l.needsHeartbeat() && (elapsed >= unansweredHeartbeatInterval || !l.isAwaitingLiveQuorum()) {
 		l.heartbeatAt = r.now.Monotonic
 		for i := range l.followers {
 			l.followers[i].unansweredIndex = 0
+			l.followers[i].unansweredTickCount++
 		}
 		r.raft.Tick()
 		r.drainReady()

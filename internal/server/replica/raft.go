@@ -84,6 +84,8 @@ func (r *Replica) receiveRaftMessage(generation uint64, m *raftpb.Message) error
 	switch messageType {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.receiveVoteRequest(m)
+	case raftpb.MsgVoteResp:
+		r.receiveVoteResponse(m)
 	case raftpb.MsgTimeoutNow:
 		if r.mayCampaign() {
 			r.step(m)
