@@ -169,7 +169,7 @@ func (q *Queue[T]) CanAdmit() bool {
 }
 
 func (q *Queue[T]) canAdmitInteractive() bool {
-	return len(q.interactive) > 0 && q.inFlightBytes-q.bulkBytes < interactiveWindowFactor*max(q.window.getSize(), initialWindowBytes)
+	return len(q.interactive) > 0 && q.inFlightBytes-q.bulkBytes < q.window.getInteractiveLimit()
 }
 
 // canAdmitBulk waits for room for a third of the window. Otherwise each commit would admit a batch of at most its

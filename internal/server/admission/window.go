@@ -25,6 +25,8 @@ const (
 	rateDecayTime = 100 * time.Millisecond
 	// A batch that fails after more than minTimeoutDelay counts as timed out.
 	minTimeoutDelay = 250 * time.Millisecond
+	// maxInteractiveDelay keeps the queue of a slow link below the time after which writers resend their entries.
+	maxInteractiveDelay = time.Second
 	// probeInterval is the period, in log time, in which the delay without a queue is measured again.
 	probeInterval = 2 * time.Second
 	maxProbeCount = 3
@@ -74,6 +76,15 @@ func (w *window) getTargetDelay() time.Duration { return max(TargetDelay, w.base
 
 func (w *window) getSize() int64 {
 	return max(int64(w.rate*(w.baseDelay+w.getTargetDelay()/2).Seconds())+w.reservedBytes, w.slowStartBytes)
+}
+
+// getInteractiveLimit returns the bytes in flight at which interactive sources wait.
+func (w *window) getInteractiveLimit() int64 {
+	limitBytes := interactiveWindowFactor * max(w.getSize(), initialWindowBytes)
+	if w.delay < maxInteractiveDelay/2 {
+		return limitBytes
+	}
+	return min(limitBytes, max(int64(w.rate*maxInteractiveDelay.Seconds()), initialWindowBytes))
 }
 
 // getBatchedBytes returns the part of the size from which batches are sized. On a long path, larger bursts would queue.

@@ -161,7 +161,7 @@ func (r *Replica) tickFollower() {
 
 func (r *Replica) forgetFailedLeader() {
 	if r.leader != raft.None && !r.isLeader() &&
-		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.election.shouldReplaceSlowLeader(r.leader) || r.now.Monotonic-r.election.leaderHeardAt > leaderSilenceTimeout) {
+		(!r.config.Monitor.GetPeer(getNode(r.leader)).IsAlive || r.election.shouldReplaceSlowLeader(r.leader) || r.now.Monotonic-r.election.leaderHeardAt > r.extendTimeout(r.leader, leaderSilenceTimeout)) {
 		r.forgetLeader()
 	}
 }

@@ -57,6 +57,8 @@ type followerState struct {
 	sentIndex uint64
 	// unansweredIndex is the first entry of the last append, or 0 after an append response, a heartbeat or a new session.
 	unansweredIndex uint64
+	// appendedAt is the time of the last append.
+	appendedAt time.Duration
 	// unansweredTickCount is the number of heartbeats since the follower's last response.
 	unansweredTickCount int
 }
@@ -76,7 +78,9 @@ func (l *leaderState) getFollower(id uint64) *followerState {
 func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 	follower, firstIndex := l.getFollower(m.GetTo()), m.GetIndex()+1
 	isRepeated := follower.unansweredIndex == firstIndex
-	follower.unansweredIndex = firstIndex
+	if !isRepeated {
+		follower.unansweredIndex, follower.appendedAt = firstIndex, l.now.Monotonic
+	}
 	return !isRepeated
 }
 
@@ -117,13 +121,16 @@ func decodeReadCount(m *raftpb.Message) uint64 {
 	return binary.LittleEndian.Uint64(m.GetContext())
 }
 
-// probeFollower makes the leader find out what the members on node have received.
-func (r *Replica) probeFollower(node NodeID) {
+// probeFollower makes the leader find out what the members on node have received. Without hasLoss the earlier appends
+// are still on their way, and the rejection of a later one shows if the follower has ignored any.
+func (r *Replica) probeFollower(node NodeID, hasLoss bool) {
 	for _, id := range r.membership.listMembers() {
 		if getNode(id) == node && id != r.state.id {
 			follower := r.leadership.getFollower(id)
-			follower.commit, follower.unansweredIndex = 0, 0
-			r.raft.ReportUnreachable(id)
+			if follower.commit = 0; hasLoss {
+				follower.unansweredIndex = 0
+				r.raft.ReportUnreachable(id)
+			}
 		}
 	}
 }
@@ -160,11 +167,13 @@ func (r *Replica) tickLeader() {
 	}
 	r.proposeCheckpointTimer()
 	elapsed := r.now.Monotonic - l.heartbeatAt
-	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && l.needsHeartbeat() && (elapsed >= unansweredHeartbeatInterval || !l.isAwaitingLiveQuorum()) {
+	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && l.needsHeartbeat() && (elapsed >= unansweredHeartbeatInterval && !l.hasLateMajority() || !l.isAwaitingLiveQuorum()) {
 		l.heartbeatAt = r.now.Monotonic
 		for i := range l.followers {
-			l.followers[i].unansweredIndex = 0
-			l.followers[i].unansweredTickCount++
+			follower := &l.followers[i]
+			if follower.unansweredTickCount++; r.now.Monotonic-follower.appendedAt >= r.extendTimeout(follower.id, 0) {
+				follower.unansweredIndex = 0
+			}
 		}
 		r.raft.Tick()
 		r.drainReady()

@@ -56,6 +56,8 @@ type Peer struct {
 	// Session increases whenever messages to the node may have been lost.
 	Session uint64
 
+	// lossCount counts the broken connections and dropped frames. Between them, a silent node loses no message.
+	lossCount uint64
 	// suspectsUs is true if the node's last ping said that it does not hear this node.
 	suspectsUs bool
 	// isLate is true while the link to the node is late; see minLateDelay.
@@ -225,12 +227,12 @@ func (m *Monitor) ObserveTraffic(from NodeID) {
 
 // ReportDisconnect records a broken connection. The node is dead until its next ping.
 func (m *Monitor) ReportDisconnect(node NodeID) {
-	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected, peer.link.lastPingTime = false, 0 })
+	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected, peer.link.lastPingTime, peer.lossCount = false, 0, peer.lossCount+1 })
 }
 
 // ReportLoss records that frames for a node were dropped, or that a new connection replaced one.
 func (m *Monitor) ReportLoss(node NodeID) {
-	m.updatePeer(node, func(peer *peerRecord) { peer.Session++ })
+	m.updatePeer(node, func(peer *peerRecord) { peer.Session, peer.lossCount = peer.Session+1, peer.lossCount+1 })
 }
 
 // SetDeclinesLeadership makes this node's replicas hand over their leaderships and ask for none.

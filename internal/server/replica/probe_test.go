@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ func TestDelayedHeartbeatResponsesRepeatOneAppendForEachHeartbeat(t *testing.T) 
 	leader, follower := g.replicas[1], g.replicas[3]
 	g.frames, g.isolatedNode = nil, 3
 	g.submitMebibytes(2)
-	leader.probeFollower(3)
+	leader.probeFollower(3, true)
 	response := Message{To: 1, Parts: encodeRaftMessage(follower.state.generation, &raftpb.Message{
 		Type: raftpb.MsgHeartbeatResp.Enum(), From: &follower.state.id, To: &leader.state.id, Term: &follower.state.term,
 	})}
@@ -46,5 +47,34 @@ func TestFormerLeaderCatchesUpUnderLoadOnceItsDiskRecovers(t *testing.T) {
 	g.runLoad(time.Second)
 	if actual, expected := former.applied.id.index, g.replicas[2].applied.id.index; actual != expected {
 		t.Errorf("node 1 has applied %d entries, expected %d", actual, expected)
+	}
+}
+
+func TestAppendsAreRepeatedAfterALossButNotAfterSilence(t *testing.T) {
+	for _, hasLoss := range []bool{false, true} {
+		g := newInstantGroup(t)
+		leader, follower := g.replicas[1], g.replicas[3]
+		g.frames, g.isolatedNode = nil, 3
+		g.submitMebibytes(1)
+		for monitor := leader.config.Monitor; monitor.GetPeer(3).IsAlive; leader.Tick() {
+			g.now += PingInterval
+			monitor.ObserveTraffic(2)
+			monitor.Tick()
+		}
+		if leader.config.Monitor.ObserveTraffic(3); hasLoss {
+			leader.config.Monitor.ReportLoss(3)
+		}
+		g.advanceTime(heartbeatInterval)
+		g.deliverMessages(3, []Message{{To: 1, Parts: encodeRaftMessage(follower.state.generation, &raftpb.Message{
+			Type: raftpb.MsgHeartbeatResp.Enum(), From: &follower.state.id, To: &leader.state.id, Term: &follower.state.term,
+		})}})
+		isRepeated := slices.ContainsFunc(leader.TakeEffects().Messages, func(sent Message) bool { return len(slices.Concat(sent.Parts...)) > 1<<20 })
+		if isRepeated != hasLoss {
+			t.Errorf("with hasLoss %t, isRepeated is %t", hasLoss, isRepeated)
+		}
+		g.isolatedNode = 0
+		if g.advanceTime(heartbeatInterval); follower.state.commit != leader.state.commit {
+			t.Errorf("with hasLoss %t, the follower is at index %d, expected %d", hasLoss, follower.state.commit, leader.state.commit)
+		}
 	}
 }

@@ -303,14 +303,15 @@ func (r *Replica) refreshPeers() {
 		r.peers = append(r.peers, peerView{r.config.Monitor.GetPeer(node), node})
 	}
 	for _, view := range r.peers {
-		if slices.ContainsFunc(previous, func(old peerView) bool { return old.node == view.node && old.Session != view.Session }) {
-			r.handleNewSession(view)
+		index := slices.IndexFunc(previous, func(old peerView) bool { return old.node == view.node })
+		if index >= 0 && previous[index].Session != view.Session {
+			r.handleNewSession(view, previous[index].lossCount != view.lossCount)
 		}
 	}
 }
 
 // handleNewSession repeats whatever the node may have missed.
-func (r *Replica) handleNewSession(view peerView) {
+func (r *Replica) handleNewSession(view peerView, hasLoss bool) {
 	if view.IsAlive {
 		if r.suspendProvisionalVoter("a node reconnected") {
 			r.reports.hasCurrentDisk = true
@@ -319,7 +320,7 @@ func (r *Replica) handleNewSession(view peerView) {
 		r.election.resetBackoff()
 	}
 	if r.isLeader() {
-		r.probeFollower(view.node)
+		r.probeFollower(view.node, hasLoss)
 	} else if view.IsAlive && view.node == getNode(r.leader) {
 		r.failSubmissions()
 	}

@@ -30,6 +30,8 @@ const (
 	// maxSlowHold, after each relapse within maxSlowHold. That bounds the rate of handovers and moves.
 	minSlowHold = 2 * time.Second
 	maxSlowHold = 32 * time.Second
+	// lateLinkTimeout is how long a message may take over a late link, where it waits in a queue and is not lost.
+	lateLinkTimeout = time.Minute
 	// A ping has Peer.lateNode above its flags, where earlier releases ignore it.
 	lateNodeShift = 16
 )
@@ -149,6 +151,14 @@ func (s *localState) setSlow(isSlow bool) {
 		s.config.Monitor.addSlowReplicas(-1, s.now.Monotonic)
 	}
 	s.isSlow = isSlow
+}
+
+// extendTimeout returns how long to wait for a message from id that normally takes at most timeout.
+func (s *localState) extendTimeout(id uint64, timeout time.Duration) time.Duration {
+	if id != raft.None && s.getPeer(getNode(id)).isLate {
+		return lateLinkTimeout
+	}
+	return timeout
 }
 
 // hasLateMajority reports whether this voter has a late link to a voter, and late or dead ones to a majority.

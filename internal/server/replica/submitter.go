@@ -41,13 +41,15 @@ type submitter struct {
 	dispatchedCount int
 	dispatchTerm    uint64
 	lastNumber      uint64
+	resends         resendFilter
 }
 
 type pendingBundle struct {
 	*bundle
-	number   uint64
-	tags     []any
-	deadline time.Duration
+	number uint64
+	tags   []any
+	// waitStart is the time of the submission, or of the later commit of the previous bundle.
+	submittedAt, waitStart time.Duration
 	// afterIndex precedes the entry that will hold the bundle.
 	afterIndex uint64
 	// copyCount counts the copies that were dispatched and not refused.
@@ -57,10 +59,10 @@ type pendingBundle struct {
 // Submit queues entries for the next proposals, in order. Any replica takes them.
 func (r *Replica) Submit(submissions ...Submission) {
 	r.now = r.config.Clock()
-	s, deadline := &r.submitter, r.now.Monotonic+forwardTimeout
-	for submissions = insertPrefixElements(submissions); len(submissions) > 0; {
+	s, now := &r.submitter, r.now.Monotonic
+	for submissions = insertPrefixElements(r.failResends(submissions)); len(submissions) > 0; {
 		s.lastNumber++
-		added := &pendingBundle{bundle: newBundle(r.config.Node, submissions), number: s.lastNumber, deadline: deadline}
+		added := &pendingBundle{bundle: newBundle(r.config.Node, submissions), number: s.lastNumber, submittedAt: now, waitStart: now}
 		added.tags = make([]any, added.entryCount)
 		for i := range added.tags {
 			added.tags[i] = submissions[i].Tag
@@ -81,7 +83,7 @@ func (r *Replica) dispatchSubmissions() {
 	if len(s.pending) == 0 {
 		return
 	}
-	if !r.isLeader() && (!r.canForward() || r.now.Monotonic >= s.pending[0].deadline) {
+	if !r.isLeader() && (!r.canForward() || r.now.Monotonic-s.pending[0].waitStart >= r.extendTimeout(r.leader, forwardTimeout)) {
 		r.failSubmissions()
 		return
 	}
@@ -116,12 +118,16 @@ func (r *Replica) failSubmissions() {
 // handleRefusal answers the bundle with number, which the leader of the current term will not propose.
 func (r *Replica) handleRefusal(number uint64, reason *entry.Error) {
 	s := &r.submitter
-	index, isFound := slices.BinarySearchFunc(s.pending[:s.dispatchedCount], number, func(b *pendingBundle, number uint64) int { return cmp.Compare(b.number, number) })
+	index, isFound := findBundle(s.pending[:s.dispatchedCount], number)
 	if isFound && s.dispatchTerm == r.state.term {
 		s.pending[index].copyCount--
 		r.failBundle(s.pending[index], reason)
 		s.pending, s.dispatchedCount = slices.Delete(s.pending, index, index+1), s.dispatchedCount-1
 	}
+}
+
+func findBundle(pending []*pendingBundle, number uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(pending, number, func(b *pendingBundle, number uint64) int { return cmp.Compare(b.number, number) })
 }
 
 // withdrawUnproposed takes back the bundles from firstNumber on, which this replica had queued as
@@ -164,7 +170,7 @@ func (s *submitter) takeTags(e *raftpb.Entry, now time.Duration) (tags []any) {
 			count = copy(tags[index:], first.tags)
 			s.pending[0], s.pending, s.dispatchedCount = nil, s.pending[1:], s.dispatchedCount-1
 			if len(s.pending) > 0 {
-				s.pending[0].deadline = now + forwardTimeout
+				s.pending[0].waitStart = now
 			}
 		}
 		for index += count; count > 0; count-- {

@@ -1,8 +1,12 @@
 package endtoend
 
 import (
+	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,13 +14,18 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
-// appendRandomBytes appends one event that no link can compress.
-func appendRandomBytes(t *testing.T, writer *client.Writer, byteCount int) error {
+// newRandomEvent returns an event that no link can compress.
+func newRandomEvent(byteCount int) entry.Event {
 	payload := make([]byte, byteCount)
 	rand.Read(payload)
-	_, err := writer.Append(t.Context(), entry.Event{Type: "scan", Key: []byte("key"), Payload: payload})
+	return entry.Event{Type: "scan", Key: []byte("key"), Payload: payload}
+}
+
+func appendRandomBytes(t *testing.T, writer *client.Writer, byteCount int) error {
+	_, err := writer.Append(t.Context(), newRandomEvent(byteCount))
 	return err
 }
 
@@ -45,6 +54,52 @@ func TestLargeEntryCrossesTheSlowLinkOfTheOnlyMajority(t *testing.T) {
 func TestResendsOfALargeEntryDoNotCrossASlowLinkAgain(t *testing.T) {
 	const transferTime = 20 * time.Second
 	testutil.ExpectFailure(t, string(entry.CodeOutcomeUnknown), appendOverSlowLink(t, transferTime, 3*transferTime/2))
+}
+
+func TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink(t *testing.T) {
+	const (
+		linkBytesPerSecond, entryBytes = 125_000, 2000
+		clientCount, writerCount       = 20, 200
+		// The writers offer twice the link's rate.
+		appendInterval = writerCount * entryBytes * time.Second / (2 * linkBytesPerSecond)
+		sampleInterval = 10 * time.Second
+	)
+	runSimulation(t, 0, func(t *testing.T) {
+		c := startPacketCluster(t, segmentBytes, nodeCount, func(*node.Config) {})
+		clients := make([]*client.Client, clientCount)
+		for index := range clients {
+			_, clients[index] = c.startClient(fmt.Sprint("writer-", index), c.grantNewKey(entry.PermissionAppend))
+		}
+		c.waitForLeader().kill()
+		c.forEachLink(func(from, to *process) { from.LimitLink(to.Machine, linkBytesPerSecond) })
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		var savedCount atomic.Int64
+		for index := range writerCount {
+			group.Go(func() {
+				writer := clients[index%clientCount].NewWriter(shard, client.WriterOptions{Timeout: client.DefaultTimeout})
+				defer writer.Close()
+				for delay := time.Duration(index) * appendInterval / writerCount; wait.Sleep(ctx, delay); delay = appendInterval {
+					// It fails only after ctx has ended.
+					_ = writer.AppendAsync(ctx, []entry.Event{newRandomEvent(entryBytes)}, func(result client.Result) {
+						if result.Outcome == client.Saved {
+							savedCount.Add(1)
+						}
+					})
+				}
+			})
+		}
+		time.Sleep(sampleInterval)
+		for sample := range 3 {
+			savedCount.Store(0)
+			time.Sleep(sampleInterval)
+			if count, minCount := savedCount.Load(), int64(sampleInterval.Seconds())*linkBytesPerSecond/entryBytes/3; count < minCount {
+				t.Errorf("sample %d has %d receipts, expected at least %d", sample, count, minCount)
+			}
+		}
+		cancel()
+		group.Wait()
+	})
 }
 
 func TestEmptiedNodeRefillsThroughASlowLink(t *testing.T) {

@@ -1,0 +1,21 @@
+# An overloaded link between the only majority stopped its shard
+
+**Found by** an independent model-run test of combined faults, on real processes. 9733fbdfae7e has it too.
+
+**Symptom.** One node was paused, and the others shared 1 Mbit/s. For 15 s, 200 writers offered twice that. A writer of small events then had no receipt for 39 to 60 s, long after the load had ended.
+The link carried 5 to 7 MB for 1 MB of saved entries.
+
+**Cause.** Several rules took a message that waited in a queue for a lost one, and each copy lengthened the queue.
+
+| Rule | Fix | Longest gap with it and those above, one run |
+|---|---|---|
+| The leader stepped down after 1 s without an answer | [Its own fix](new-leader-steps-down-on-a-slow-link.md) | 60 s |
+| A follower failed its forwarded entries after 2 s, and a leader repeated a probe with each heartbeat. A replica proposed a writer's resend again. | Over a late link those wait for a minute. The resend of an overdue entry is answered as unknown, without a copy. | 35 s |
+| Each replica admitted 512 KiB of interactive entries, which is 4 s of that link | At a delay above 0.5 s it admits one second of its measured rate, and at least 64 KiB | Not measured; the shard stayed behind until 35 s after the load |
+| A retransmission of TCP made the peer count as dead for a moment, after which the leader sent all unacknowledged entries again | Only a broken connection or a dropped frame does that | 10 s |
+
+The simulated network has no retransmission timeouts, so only real processes showed the last cause.
+
+**Tests.** `TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink` had 75, 0 and 0 receipts in its three samples before. `TestResendOfAnOverdueEntryIsNotProposedAgain` and `TestAppendsAreRepeatedAfterALossButNotAfterSilence` cover one rule each.
+
+**Cost.** Where every commit takes over a second, as with very slow disks, a replica admits only 64 KiB of interactive entries at a time. A leader keeps sending to a paused node, up to 16 MiB for each shard, until that connection ends after 3 s.
