@@ -227,7 +227,9 @@ func (m *Monitor) ObserveTraffic(from NodeID) {
 
 // ReportDisconnect records a broken connection. The node is dead until its next ping.
 func (m *Monitor) ReportDisconnect(node NodeID) {
-	m.updatePeer(node, func(peer *peerRecord) { peer.isConnected, peer.link.lastPingTime, peer.lossCount = false, 0, peer.lossCount+1 })
+	m.updatePeer(node, func(peer *peerRecord) {
+		peer.isConnected, peer.link.lastPingTime, peer.lossCount = false, 0, peer.lossCount+1
+	})
 }
 
 // ReportLoss records that frames for a node were dropped, or that a new connection replaced one.
