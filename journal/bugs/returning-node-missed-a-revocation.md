@@ -13,6 +13,7 @@ So a faulty minority delays nothing. The entries wait before their checks, so gr
 |---|---|
 | Ask only the shard's other replicas | They may all have been down. |
 | Wait for every peer without a limit | One silent node would stop all shards. |
+| Skip a peer that was silent at the last such wait | Tried. After a partition it skipped the node with the revocation. |
 | Answer `not_ready` | Every restart would cost refusals, where a round trip suffices. |
 | A lease that continuous polls renew | Every pair of nodes would poll several times a second. |
 
