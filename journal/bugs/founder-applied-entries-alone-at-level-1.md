@@ -8,6 +8,6 @@
 
 **Fix.** Every recovery defers. If a replica that answers supports only level 1, and the log has entries that are not known to be committed, `recover` refuses until that node is upgraded.
 
-**Tests.** `TestFounderAtFeatureLevel1KeepsNoRecordWithoutAReceipt` and `TestFounderAppliesNoEntryAloneForANodeThatCannotDeferIt`. The random runs at level 1 now defer too.
+**Tests.** `TestFounderAtFeatureLevel1KeepsNoRecordWithoutAReceipt`, `TestFounderAppliesNoEntryAloneForANodeThatCannotDeferIt` and `TestRecoveryAtFeatureLevel1DefersEntries`. The random runs at level 1 now defer too.
 
 **Cost.** That refusal, during an upgrade from c66c6c6. A node of that release which did not answer joins only after a majority has.
