@@ -77,7 +77,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 	response := &api.GetStatusResponse{
 		NodeName: n.config.Name, RegistryPosition: version.Size, RegistryEpoch: version.GetEpochNumber(), IsReady: n.checkReadiness() == nil, IsDraining: self.Draining,
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
-		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasFoundingFloor(), LacksObjectStore: n.config.ObjectStore == "", HasSecondObjectStore: new(n.config.SecondObjectStore != ""),
+		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasConfirmedFoundingFloor(), LacksObjectStore: n.config.ObjectStore == "", HasSecondObjectStore: new(n.config.SecondObjectStore != ""),
 	}
 	response.HasWritableObjectStore = n.hasWritableStore()
 	n.addVersions(response, transport.GetPeer(ctx))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
@@ -17,7 +18,9 @@ const foundingFloorInterval = 100 * time.Millisecond
 // isNewShard reports whether this node can have lost no record of a shard, so that it may found it.
 func (n *Node) isNewShard(definition registry.ShardDefinition) bool {
 	identity := n.env.Log.GetIdentity()
-	return identity.HasFoundingFloor() && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
+	// An image that precedes the shards of the genesis is the disk of a node that has never served.
+	hasFloor := identity.HasConfirmedFoundingFloor() || identity.HasFoundingFloor() && definition.CreatedAt == entry.GenesisPosition
+	return hasFloor && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
 }
 
 // recordFormerShards raises the founding floor over the shards that have left this node. It would
@@ -31,11 +34,11 @@ func (n *Node) recordFormerShards(state *registry.State) {
 	}
 }
 
-// runFoundingFloorUpdates sets an unknown founding floor to a size of the registry that a majority has confirmed since the loss.
+// runFoundingFloorUpdates sets an unknown founding floor to a size of the registry that a majority has confirmed since the loss or reboot.
 func (n *Node) runFoundingFloorUpdates(ctx context.Context) {
 	for turn := 0; ctx.Err() == nil; turn++ {
-		if identity := n.env.Log.GetIdentity(); !identity.HasFoundingFloor() {
-			n.env.Log.RaiseFoundingFloor(identity.DiskEpoch, n.fetchConfirmedRegistrySize(ctx, turn))
+		if identity := n.env.Log.GetIdentity(); !identity.HasConfirmedFoundingFloor() {
+			n.env.Log.ConfirmFoundingFloor(identity.DiskEpoch, n.fetchConfirmedRegistrySize(ctx, turn))
 		}
 		wait.Sleep(ctx, foundingFloorInterval)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -39,6 +40,70 @@ func TestEmptiedNodeWithASlowClockDoesNotFoundItsShardAgain(t *testing.T) {
 	testutil.RequireNoError(t, log.Close())
 	c.startNodes(emptied)
 	emptied.requireNoFounding(t, "nl/ams")
+}
+
+func TestImageThatPrecedesAShardDoesNotFoundItAgain(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	node, image := c.addNode(), t.TempDir()
+	hasFoundingFloor := func() bool { return node.running.env.Log.GetIdentity().HasConfirmedFoundingFloor() }
+	testutil.WaitUntil(t, "the node may found shards", hasFoundingFloor)
+	c.stopNodes(node)
+	testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(node.config.DataDirectory)))
+	c.startNodes(node)
+	c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis("nl/ams", nil), Nodes: []uint16{node.Number}})
+	testutil.RequireNoError(t, c.writers["nl/ams"].appendEvents(3))
+	c.stopNodes(node)
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(node.config.DataDirectory), os.CopyFS(node.config.DataDirectory, os.DirFS(image))))
+	node.config.MarkerDirectory = t.TempDir()
+	c.startNodes(node)
+	node.requireNoFounding(t, "nl/ams")
+
+	testutil.WaitUntil(t, "the rebooted node may found later shards", hasFoundingFloor)
+	c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis("nl/vli", nil), Nodes: []uint16{node.Number}})
+	testutil.RequireNoError(t, c.writers["nl/vli"].appendEvents(1))
+}
+
+// rollBackBeforeFounding returns the two stopped nodes of a written shard nl/ams. The first has its disk and its restart
+// marker from when it still awaited the second.
+func rollBackBeforeFounding(t *testing.T) (c *cluster, node, peer *testNode) {
+	c = startCluster(t, 1, nil)
+	node, peer = c.addNode(), c.addNode()
+	testutil.WaitUntil(t, "the node may found shards", func() bool { return node.running.env.Log.GetIdentity().HasConfirmedFoundingFloor() })
+	c.stopNodes(peer)
+	c.changeRegistry(entry.CreateShard{Genesis: c.buildGenesis("nl/ams", nil), Nodes: []uint16{node.Number, peer.Number}})
+	testutil.WaitUntil(t, "the node has opened the shard", func() bool { return node.getStatus("nl/ams") != nil })
+	testutil.RequireNoError(t, node.running.env.Log.Erase(t.Context())) // It makes the replica's state durable.
+	c.stopNodes(node)
+	images := map[string]string{node.config.DataDirectory: t.TempDir(), node.config.MarkerDirectory: t.TempDir()}
+	for directory, image := range images {
+		testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(directory)))
+	}
+	c.startNodes(node, peer)
+	testutil.RequireNoError(t, c.writers["nl/ams"].appendEvents(3))
+	c.stopNodes(node, peer)
+	for directory, image := range images {
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(image))))
+	}
+	return c, node, peer
+}
+
+func TestImageOfAReplicaThatAwaitsItsPeersDoesNotFoundTheShardAgain(t *testing.T) {
+	c, node, peer := rollBackBeforeFounding(t)
+	testutil.RequireNoError(t, os.RemoveAll(peer.config.DataDirectory))
+	node.config.MarkerDirectory = t.TempDir()
+	c.startNodes(node, peer)
+	node.requireNoFounding(t, "nl/ams")
+}
+
+func TestShardIsNotFoundedBesideSalvagedRecords(t *testing.T) {
+	c, node, peer := rollBackBeforeFounding(t)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(peer.config.DataDirectory, walDirectory)))
+	directory := filepath.Join(peer.config.DataDirectory, storageDirectory, "shards", "nl.ams")
+	for _, path := range append(requireValue(filepath.Glob(filepath.Join(directory, "*", "*.records")))(t), requireValue(filepath.Glob(filepath.Join(directory, "state*")))(t)...) {
+		testutil.RequireNoError(t, os.WriteFile(path, make([]byte, len(requireValue(os.ReadFile(path))(t))), 0o600))
+	}
+	c.startNodes(node, peer)
+	node.requireNoFounding(t, "nl/ams")
 }
 
 func TestNodeThatLostItsRegistryCopyDoesNotFoundAFormerShardAgain(t *testing.T) {

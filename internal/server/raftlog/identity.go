@@ -28,7 +28,12 @@ type Identity struct {
 	// FoundingFloor is a position of the registry. The log has neither lost nor removed a record of any
 	// shard that was created after it. A new CreatedAt resets it to 0, for unknown.
 	FoundingFloor uint64 `json:"founding_floor,omitempty"`
+	// MayBeOldImage is set from a reboot until ConfirmFoundingFloor. The log may then have lost later shards too.
+	MayBeOldImage bool `json:"may_be_old_image,omitempty"`
 }
+
+// HasConfirmedFoundingFloor reports whether FoundingFloor holds for the present DiskEpoch.
+func (i Identity) HasConfirmedFoundingFloor() bool { return i.HasFoundingFloor() && !i.MayBeOldImage }
 
 // HasFoundingFloor reports whether FoundingFloor is known.
 func (i Identity) HasFoundingFloor() bool { return i.CreatedAt == 0 || i.FoundingFloor > 0 }
@@ -115,6 +120,16 @@ func (l *Log) RaiseFoundingFloor(diskEpoch, position uint64) {
 	defer l.mutex.Unlock()
 	if l.identity.DiskEpoch == diskEpoch && position > l.identity.FoundingFloor {
 		l.identity.FoundingFloor = position
+		l.identity.appendTo(l.wal, func(error) {}) // wal.Options.OnFailure reports an error
+	}
+}
+
+// ConfirmFoundingFloor is RaiseFoundingFloor to a size that a majority of the registry has confirmed during diskEpoch.
+func (l *Log) ConfirmFoundingFloor(diskEpoch, size uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.identity.DiskEpoch == diskEpoch && size > 0 {
+		l.identity.FoundingFloor, l.identity.MayBeOldImage = max(l.identity.FoundingFloor, size), false
 		l.identity.appendTo(l.wal, func(error) {}) // wal.Options.OnFailure reports an error
 	}
 }

@@ -105,6 +105,7 @@ func Open(directory string, options Options, logger *slog.Logger) (*Log, error) 
 	if hasLostWrites || log.identity.Version == 0 {
 		log.identity.Identity = Identity{Version: identityVersion, CreatedAt: time.Now().UnixMicro()}
 	}
+	log.identity.MayBeOldImage = log.identity.DiskEpoch != 0
 	log.identity.startEpoch(0)
 	log.identity.appendTo(log.wal, nil)
 	if err := log.wal.EnableMarker(); err != nil {

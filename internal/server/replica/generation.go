@@ -154,10 +154,13 @@ func (r *Replica) foundShard() {
 	if len(sets) != 1 || sets[0].Nodes[0] != r.config.Node || r.applied.Position > 0 || r.state.generation != 0 || r.snapshot != nil {
 		return
 	}
+	if r.config.GetSalvagedPosition != nil && r.config.GetSalvagedPosition() > 0 {
+		return
+	}
 	isNew := r.state.isNew
 	for _, node := range sets[0].Nodes[1:] {
 		answer := r.reports.answers[node]
-		if answer == nil || answer.hasLog || answer.position > 0 {
+		if answer == nil || answer.hasLog || answer.position > 0 || answer.salvagedPosition > 0 {
 			return
 		}
 		isNew = isNew || answer.isNew

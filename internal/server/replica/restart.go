@@ -35,6 +35,8 @@ func (r *Replica) restoreState(recovered replay, isComplete bool) {
 		members = newFounderMembership(r.state)
 	}
 	if !isComplete || members.generation != r.state.generation || getNode(r.state.id) != r.config.Node {
+		// After a reboot, the record may be an old image's.
+		r.state.isNew = r.state.isNew && (r.config.IsNew || r.state.diskEpoch == r.config.DiskEpoch)
 		// A record of an earlier start may know of a loss that Config.IsNew does not.
 		r.state.isNew = recovered.lastIndex == 0 && (r.state.isNew || r.config.IsNew && r.state.id == 0 && !r.state.hasLostWrites)
 		if recovered.lastIndex > 0 || getNode(r.state.id) != r.config.Node {
