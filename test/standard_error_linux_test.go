@@ -41,7 +41,7 @@ func TestNodeServesAndStopsWithAFaultyStandardError(t *testing.T) {
 				reader.Close()
 			}
 			command := exec.CommandContext(harness.NewContext(t), cluster.Nodes[0].Command[0], cluster.Nodes[0].Command[1:]...)
-			command.Stderr = writer
+			command.Stdout, command.Stderr = writer, writer
 			testutil.RequireNoError(t, command.Start())
 			cluster.MustRun(`{"key":"box","type":"scan"}`, "append", "nl/rtm", "--timeout", time.Minute.String())
 			testutil.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))

@@ -1,0 +1,13 @@
+# The line "ready" waited for its reader
+
+**Found by** an independent model-run test of blocked logs, on real processes.
+
+**Symptom.** With standard output and standard error on one full pipe, a node ignored SIGTERM. If the pipe was closed, it exited with 1 at its start.
+
+**Cause.** Log lines go through a queue, but "ready" was written directly, and its failure ended the command.
+
+**Fix.** A server waits a second for that line, and only warns if it fails.
+
+**Test.** `TestNodeServesAndStopsWithAFaultyStandardError` now gives both outputs that pipe, and timed out before.
+
+**Cost.** None.
