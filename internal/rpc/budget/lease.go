@@ -37,6 +37,9 @@ type Lease struct {
 	onEviction func()
 	// stalledAt is the readClock value from which the peer counts as stalling, or 0.
 	stalledAt atomic.Int64
+	// connectionBytes is the argument of ShareProgress, or nil. Its first creditedBytes have extended the deadline.
+	connectionBytes *atomic.Int64
+	creditedBytes   atomic.Int64
 
 	// The Pool's mutex guards the fields below. account is nil before the first use and after Release.
 	account    *account
@@ -150,20 +153,38 @@ func (l *Lease) StopDeadline() {
 	}
 }
 
+// ShareProgress credits the growth of connectionBytes in place of the arguments of ExtendDeadline, for a transfer
+// that shares its connection's rate with others. It must precede the Lease's first use.
+func (l *Lease) ShareProgress(connectionBytes *atomic.Int64) {
+	if l != nil {
+		l.connectionBytes = connectionBytes
+		l.creditedBytes.Store(connectionBytes.Load())
+	}
+}
+
 // ExtendDeadline credits a transfer of byteCount bytes at MinBytesPerSecond, and starts a stopped
 // deadline. A fast peer earns no credit for a later stall.
 func (l *Lease) ExtendDeadline(byteCount int) {
 	if l == nil {
 		return
 	}
-	next := readClock()
-	if stalledAt := time.Duration(l.stalledAt.Load()); stalledAt != 0 {
-		next = min(next, stalledAt+time.Duration(byteCount)*time.Second/MinBytesPerSecond)
+	if now := readClock(); !l.stalledAt.CompareAndSwap(0, int64(now)) && l.connectionBytes == nil {
+		l.creditBytes(int64(byteCount), now)
 	}
-	l.stalledAt.Store(int64(next))
+}
+
+// creditBytes leaves a stopped deadline stopped.
+func (l *Lease) creditBytes(byteCount int64, now time.Duration) {
+	if stalledAt := l.stalledAt.Load(); stalledAt != 0 {
+		l.stalledAt.CompareAndSwap(stalledAt, min(int64(now), stalledAt+byteCount*(int64(time.Second)/MinBytesPerSecond)))
+	}
 }
 
 func (l *Lease) getStallDuration(now time.Duration) time.Duration {
+	if l.connectionBytes != nil {
+		byteCount := l.connectionBytes.Load()
+		l.creditBytes(byteCount-l.creditedBytes.Swap(byteCount), now)
+	}
 	if stalledAt := time.Duration(l.stalledAt.Load()); stalledAt != 0 {
 		return now - stalledAt
 	}

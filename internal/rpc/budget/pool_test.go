@@ -116,3 +116,23 @@ func TestAmountAboveTheShareIsEvictedOnceItStalls(t *testing.T) {
 		requireEviction(t, granted, true)
 	})
 }
+
+func TestTransfersOfOneConnectionNeedTheMinimumRateOnlyTogether(t *testing.T) {
+	runWithPool(t, func(t *testing.T, pool *Pool, _ func(Owner, int64) *testLease) {
+		var connectionBytes atomic.Int64
+		waiting := &testLease{}
+		waiting.Lease = pool.NewLease(firstOwner, testDeadline, func() { waiting.wasEvicted.Store(true) })
+		waiting.ShareProgress(&connectionBytes)
+		testutil.RequireNoError(t, waiting.TryAcquire(1))
+		defer waiting.Release()
+		waiting.ExtendDeadline(0)
+		for range 2 * testDeadline.Timeout / time.Second {
+			connectionBytes.Add(2 * MinBytesPerSecond)
+			time.Sleep(time.Second)
+		}
+		requireEviction(t, waiting, false)
+		connectionBytes.Add(1 << 30)
+		time.Sleep(testDeadline.Timeout + 2*sweepInterval + time.Second)
+		requireEviction(t, waiting, true)
+	})
+}

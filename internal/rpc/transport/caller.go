@@ -36,6 +36,8 @@ type caller struct {
 	cancel context.CancelFunc
 
 	class atomic.Int32
+	// bodyBytes counts the transferred bytes of all HTTP requests and responses.
+	bodyBytes atomic.Int64
 	// connection is the lease of the connection itself, or nil. Traffic restarts its deadline.
 	connection atomic.Pointer[budget.Lease]
 	// classifiedAt is when the Server last called Classify.
@@ -115,7 +117,13 @@ func (c *caller) newClassLease(class Class, pool *budget.Pool, deadline budget.D
 
 // newLease returns a lease whose eviction closes the connection.
 func (c *caller) newLease(pool *budget.Pool, deadline budget.Deadline) *budget.Lease {
-	return c.newClassLease(Class(c.class.Load()), pool, deadline)
+	class := Class(c.class.Load())
+	lease := c.newClassLease(class, pool, deadline)
+	// One transfer of an anonymous caller must not keep its other requests in the share that all such callers have.
+	if class == ClassGranted && !c.isFramed {
+		lease.ShareProgress(&c.bodyBytes)
+	}
+	return lease
 }
 
 func (c *caller) newReceiveLease() *budget.Lease {

@@ -103,6 +103,7 @@ func (e *exchange) Write(data []byte) (sentCount int, err error) {
 }
 
 func (e *exchange) extendDeadlines(transfer *budget.Lease, byteCount int) {
+	e.caller.bodyBytes.Add(int64(byteCount))
 	e.request.ExtendDeadline(byteCount)
 	transfer.ExtendDeadline(byteCount)
 }
