@@ -113,8 +113,8 @@ func (c *reportCollector) listSilentNodes() []NodeID {
 	request := &c.recovery.request
 	return slices.DeleteFunc(deleteNode(listNodesOnce(c.listQuorumNodes(), request.FormerNodes), c.config.Node), func(node NodeID) bool {
 		// Outside the open sets, a node with an empty disk runs no replica that could answer.
-		isLostFormerNode := slices.Contains(request.LostNodes, node) && !slices.Contains(c.config.Placement.listNodes(), node)
-		return c.answers[node] != nil || !c.getPeer(node).IsAlive || isLostFormerNode
+		mayRunReplica := slices.Contains(c.config.Placement.listNodes(), node) || slices.Contains(request.FormerNodes, node) && !slices.Contains(request.LostNodes, node)
+		return c.answers[node] != nil || !c.getPeer(node).IsAlive || !mayRunReplica
 	})
 }
 
