@@ -254,6 +254,10 @@ func (r *Replica) setRole(role raft.StateType, leader uint64) {
 	r.role, r.leader = role, leader
 	if leader != previousLeader {
 		r.config.Logger.Info("leader changed", "leader", getNode(leader), "term", r.state.term)
+		if previousLeader != raft.None {
+			// That leader may have acted on later reports. A replica that still waits for a change reports again.
+			clear(r.reports.latest)
+		}
 		if leader == raft.None {
 			r.reports.resetBackoff(startupDelay)
 		} else {
