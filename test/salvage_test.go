@@ -478,6 +478,11 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=0")
 	appendForReceipts(t, cluster, 1)
 	requireNoSalvagedRecords(t, cluster)
+	// After a crash between these two steps in the other order, no command would delete the records.
+	beforeResumption, _, isFound := strings.Cut(string(testutil.Must(os.ReadFile(cluster.Nodes[0].LogFile))), "deleting the salvaged records")
+	if _, afterRequest, _ := strings.Cut(beforeResumption, "an operator requested recovery"); !isFound || strings.Contains(afterRequest, `"starting a generation" shard=nl/rtm`) {
+		t.Errorf("the node resumed the shard before it deleted the salvaged records:\n%s", afterRequest)
+	}
 }
 
 // requireNoSalvagedRecords requires that the first node has deleted the record that corruptRecordsOfKey made of damagedEvent, and that compact finishes.

@@ -47,10 +47,12 @@ func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, n
 		if request.Review, _, err = s.reviewPlan(request.Review.GetPlan(), request); err != nil {
 			return nil, err
 		}
+		if err := s.discardAcceptedLoss(plan); err != nil {
+			return nil, err
+		}
 		if result, err := s.callReplica(ctx, s.newRecoverCall(request)); err != nil {
 			return nil, err
 		} else if result.plan == nil {
-			s.discardAcceptedLoss(plan)
 			return cmp.Or(begun, plan), nil
 		}
 	}
@@ -128,16 +130,17 @@ func (s *Runner) reviewPlan(plan *replica.RecoveryPlan, request replica.Recovery
 	return review, applied.GetVerifier(), err
 }
 
-// discardAcceptedLoss deletes the salvaged records after a successful recovery that has accepted their loss.
-// No erasure reaches them, and a later salvage would prefer them to the new history.
-func (s *Runner) discardAcceptedLoss(plan *recovery.Plan) {
-	if plan.DiscardedPosition == 0 {
-		return
+// discardAcceptedLoss deletes the salvaged records whose loss plan has accepted. No erasure reaches them, and a later salvage
+// would prefer them to the new history. It must precede the resumption, after which nothing on the disk shows that acceptance.
+func (s *Runner) discardAcceptedLoss(plan *recovery.Plan) error {
+	position := s.store.GetSalvagedPosition()
+	if plan.DiscardedPosition == 0 || position == 0 {
+		return nil
 	}
-	if err := s.store.DiscardSalvagedRecords(); err != nil {
-		s.failIfFatal(err)
-		s.logger.Warn("cannot delete the salvaged records that the recovery gave up", "error", err)
-	}
+	s.logger.Warn("deleting the salvaged records that the recovery gives up", "last_position", position)
+	err := s.store.DiscardSalvagedRecords()
+	s.failIfFatal(err)
+	return err
 }
 
 // repairFromLog must precede the start of the replica, which releases walRecords.
