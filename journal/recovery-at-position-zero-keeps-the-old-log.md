@@ -6,4 +6,4 @@
 - **Fix:** A recovery that succeeds with `--accept-loss-after` at the end of its log deletes that node's salvaged records. That also covers one that continues from the write-ahead log.
 - **Test:** `TestCompactFinishesAfterARecoveryAtPositionZero`.
 - **Cost:** None.
-- **Not covered:** From reading, a crash between the recovery and the deletion leaves the records, as does naming their node in `--lost-node`.
+- **Not covered:** A crash between the recovery and the deletion left the records, which is [fixed since](bugs/crash-after-a-recovery-kept-salvaged-records.md). So does [naming their node in `--lost-node`](bugs/lost-node-keeps-salvaged-records.md).

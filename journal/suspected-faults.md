@@ -8,7 +8,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. The likely cause, [doubled timeouts](decisions/writer-connections.md), is fixed; 20 simulated seeds of this case show no stall since. |
-| Recovery | Salvaged records [may stay on the disk](recovery-at-position-zero-keeps-the-old-log.md), beyond any erasure, after a crash just after a recovery at position 0. `compact` would then time out until the shard has grown past them. |
 | Restores | A rehearsal [may fail](bugs/rehearsal-failed-on-a-large-tail.md) if the running country erases an event of a tail above 128 MiB meanwhile. |
 | Replicas | A malicious leader may make a follower start from an invented checkpoint, by calling its next record evicted. The follower would sign heads over those grants until its backfill fails. |
 | Proxy | Seen once: after a run's faults had ended, the repeat of a saved keyed request got 503. One timeout of a receipt check may make all earlier receipts unknown for 60 s. |
