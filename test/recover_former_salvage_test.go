@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,16 +27,18 @@ func TestSalvagedFormerReplicaKeepsRecordsThatARecoveryGaveUp(t *testing.T) {
 
 	f.MustStart(f.outgoing)
 	hasRecords := func() bool { return hasFileWithText(t, filepath.Join(f.outgoing.DataDirectory, "storage"), payload) }
-	requireFork := func(description string) {
+	requireFork := func(descriptions ...string) {
 		t.Helper()
-		harness.WaitUntil(t, "the former replica reports "+description, func() bool {
+		harness.WaitUntil(t, fmt.Sprintf("the former replica reports one of %q", descriptions), func() bool {
 			if !hasRecords() {
 				t.Fatal("the node has deleted the abandoned records")
 			}
-			return strings.Contains(f.Run("", "status").Stdout, description)
+			status := f.Run("", "status").Stdout
+			return slices.ContainsFunc(descriptions, func(description string) bool { return strings.Contains(status, description) })
 		})
 	}
-	requireFork("has set aside records")
+	// The write-ahead log can refill the store before the replica hears of the recovery. It then has no set-aside records.
+	requireFork("has set aside records", "which the recovered shard has not reached")
 	appendForReceipts(t, f.Cluster, 60)
 	requireFork(", but node ")
 
