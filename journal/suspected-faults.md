@@ -13,3 +13,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Proxy | Seen once: after a run's faults had ended, the repeat of a saved keyed request got 503. One timeout of a receipt check may make all earlier receipts unknown for 60 s. |
 | Proxy | Seen once: a keyed request for `nl/_registry` was queued, and got 503. It may stay queued. |
 | TypeScript | `readShard` has one deadline for a whole page, so it may never advance on a slow link. |
+| Relays | A relay that has applied a tombstone may pass on a chunk that it has just fetched from a replica that has not. That replica would send the same rows to the same reader, within `max_staleness`. |
+| Refills | Seen three times: over 600 kbit/s from each peer, an emptied node had completed no shard of 22 MB after 300 s and 44 MB. That may be only the [cost of asking several peers](bugs/catch-up-stayed-with-a-slow-source.md). |
+| Object store | Seen in one campaign: a node logged "no valid copy of an evicted segment" 28 and 51 s after the store had stopped serving wrong bytes. It cleared by itself. |
