@@ -47,14 +47,20 @@ func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testi
 	r.MustRun("", "network", "set", "nl", "127.0.0.0/16")
 }
 
-func TestDivergedReplicaWithAFullDiskStopsVoting(t *testing.T) {
-	t.Parallel()
+// startDivergedWithFullDisk starts a country whose node nl-1 has diverged, and cannot quarantine its replicas.
+func startDivergedWithFullDisk(t *testing.T) release {
 	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
 	configPath := r.getNodePath(r.GetNode("nl-1"), "node.json")
 	config := testutil.Must(node.LoadConfig(configPath))
 	config.ReserveBytes = math.MaxInt64
 	testutil.RequireNoError(t, fileutil.WriteJSON(configPath, config, 0o600))
 	r.MustStart(r.Nodes...)
+	return r
+}
+
+func TestDivergedReplicaWithAFullDiskStopsVoting(t *testing.T) {
+	t.Parallel()
+	r := startDivergedWithFullDisk(t)
 	var state string
 	harness.WaitUntil(t, "status reports the divergence of nl/rtm and the full disk, outside an election", func() bool {
 		result := r.Run("", "status", "nl/rtm")
@@ -70,4 +76,16 @@ func TestDivergedReplicaWithAFullDiskStopsVoting(t *testing.T) {
 		err = fmt.Errorf("the diverged replica votes, as a %s", state)
 	}
 	testutil.ExpectFailure(t, "the diverged replica votes", err)
+}
+
+func TestCompactFailsForADivergedReplica(t *testing.T) {
+	t.Parallel()
+	r := startDivergedWithFullDisk(t)
+	harness.WaitUntil(t, "compact reports the history of nl-1", func() bool {
+		result := r.Run("", "compact", "nl/rtm", "--timeout", "3s")
+		if result.ExitCode == 0 {
+			t.Fatalf("compact has succeeded: %s", result)
+		}
+		return strings.Contains(result.Stderr, "has another history")
+	})
 }

@@ -1105,7 +1105,9 @@ type CompactRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The replica first waits until it has applied this position.
-	MinPosition   uint64 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	MinPosition uint64 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// If set, the Merkle root of the first min_position records. A replica with another answers `not_ready`.
+	Root          []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,6 +1154,13 @@ func (x *CompactRequest) GetMinPosition() uint64 {
 		return x.MinPosition
 	}
 	return 0
+}
+
+func (x *CompactRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
 }
 
 type CompactResponse struct {
@@ -2119,10 +2128,11 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x18CreateCheckpointResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"chain_hash\x18\x02 \x01(\fR\tchainHash\"I\n" +
+	"chain_hash\x18\x02 \x01(\fR\tchainHash\"]\n" +
 	"\x0eCompactRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"@\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"@\n" +
 	"\x0fCompactResponse\x12-\n" +
 	"\x12compacted_position\x18\x01 \x01(\x04R\x11compactedPosition\"N\n" +
 	"\x13StoreRecordsRequest\x12\x14\n" +

@@ -124,7 +124,7 @@ func (s *adminService) CreateCheckpoint(ctx context.Context, request *connect.Re
 
 // Compact implements apiconnect.AdminServiceHandler.
 func (s *adminService) Compact(ctx context.Context, request *connect.Request[api.CompactRequest]) (*connect.Response[api.CompactResponse], error) {
-	position, err := s.compactReplica(ctx, request.Msg.Shard, request.Msg.MinPosition)
+	position, err := s.compactReplica(ctx, request.Msg.Shard, request.Msg.MinPosition, request.Msg.Root)
 	if err == nil {
 		name, _ := entry.ParseShardName(request.Msg.Shard) // compactReplica has accepted it.
 		err = cmp.Or((*Node)(s).checkQuarantine(name), (*Node)(s).checkDiscardedLog())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (n *Node) confirmDeletion(ctx context.Context, definition registry.ShardDef
 }
 
 // compactReplica implements Compact for a present or former replica.
-func (s *adminService) compactReplica(ctx context.Context, name string, minPosition uint64) (uint64, error) {
+func (s *adminService) compactReplica(ctx context.Context, name string, minPosition uint64, root []byte) (uint64, error) {
 	parsed, err := entry.ParseShardName(name)
 	if definition, isListed := s.registry.GetVersion().GetShard(parsed); err == nil && isListed && !definition.HasReplicaOn(s.env.Self) {
 		// An abandoned history of the registry may have placed the shard here, or another of its name.
@@ -130,6 +131,9 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 		return 0, entry.Errorf(entry.CodeNotReady, "this replica of shard %s follows no leader, so it may lack tombstones", hosted.GetName())
 	}
 	position, err := hosted.Compact(ctx, minPosition)
+	if err == nil && len(root) > 0 && position >= minPosition {
+		err = checkRoot(hosted, minPosition, root)
+	}
 	if err == nil {
 		(*Node)(s).eraseQuarantine(ctx, hosted.GetName())
 	}
@@ -147,6 +151,15 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 		err = (*Node)(s).checkErasureInFormerStores(ctx, hosted.GetStore())
 	}
 	return position, err
+}
+
+// checkRoot fails unless the first size records of hosted have the root expected.
+func checkRoot(hosted *hostedShard, size uint64, expected []byte) error {
+	root, err := hosted.GetStore().GetRoot(size)
+	if err == nil && !bytes.Equal(root[:], expected) {
+		return entry.Errorf(entry.CodeNotReady, "this replica of shard %s has another history up to position %d, so it may lack tombstones", hosted.GetName(), size)
+	}
+	return err
 }
 
 // checkUnlistedShards fails if the write-ahead log or the storage has entries of a shard that the registry does not list.

@@ -26,7 +26,11 @@ const compactRetryInterval = 200 * time.Millisecond
 // error. An object of another history, which only an operator removes, fails it without retries.
 // onProgress, if not nil, receives the replicas that remain: at first, and after each one.
 func CompactShard(ctx context.Context, logClient *client.Client, shard entry.ShardName, position uint64, onProgress func(remaining []string)) error {
-	endpoints, err := listHolders(ctx, logClient, shard)
+	return compactHolders(ctx, logClient, &api.CompactRequest{Shard: string(shard), MinPosition: position}, onProgress)
+}
+
+func compactHolders(ctx context.Context, logClient *client.Client, request *api.CompactRequest, onProgress func(remaining []string)) error {
+	endpoints, err := listHolders(ctx, logClient, entry.ShardName(request.Shard))
 	if err != nil {
 		return err
 	}
@@ -45,7 +49,7 @@ func CompactShard(ctx context.Context, logClient *client.Client, shard entry.Sha
 	errs := make([]error, len(endpoints))
 	for index, endpoint := range endpoints {
 		group.Go(func() {
-			if errs[index] = compactReplica(ctx, endpoint, shard, position); errs[index] == nil {
+			if errs[index] = compactReplica(ctx, endpoint, request); errs[index] == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				remaining = slices.DeleteFunc(slices.Clone(remaining), func(name string) bool { return name == endpoint.Node.Name })
@@ -101,12 +105,12 @@ func reportsStoredShard(ctx context.Context, logClient *client.Client, node entr
 	return err == nil && slices.Contains(status.StoredShards, string(shard))
 }
 
-func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.ShardName, position uint64) error {
+func compactReplica(ctx context.Context, endpoint client.Endpoint, request *api.CompactRequest) error {
 	service := transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL)
 	var lastFailure error
 	for {
-		response, err := service.Compact(ctx, connect.NewRequest(&api.CompactRequest{Shard: string(shard), MinPosition: position}))
-		if err == nil && response.Msg.CompactedPosition < position {
+		response, err := service.Compact(ctx, connect.NewRequest(request))
+		if err == nil && response.Msg.CompactedPosition < request.MinPosition {
 			err = entry.Errorf(entry.CodeNotReady, "it is still fetching the records after position %d", response.Msg.CompactedPosition)
 		}
 		switch entry.GetCode(err) {
@@ -119,7 +123,7 @@ func compactReplica(ctx context.Context, endpoint client.Endpoint, shard entry.S
 		}
 		if !wait.Sleep(ctx, compactRetryInterval) {
 			return entry.Errorf(entry.CodeTimeout, "replica %s of %s has not finished compacting (%v); it continues by itself, so run the command again once the node is up or removed",
-				endpoint.Node.Name, shard, lastFailure)
+				endpoint.Node.Name, request.Shard, lastFailure)
 		}
 	}
 }
@@ -138,10 +142,10 @@ type Compaction struct {
 
 // Compact is CompactShard for every tombstone that was acknowledged before the call.
 func (o *Operator) Compact(ctx context.Context, shard entry.ShardName) (Compaction, error) {
-	result := Compaction{Shard: shard}
+	result, request := Compaction{Shard: shard}, &api.CompactRequest{Shard: string(shard)}
 	err := o.waitUntil(ctx, func() (string, error) {
 		head, isConfirmed, err := o.Client.GetHead(ctx, shard, 0)
-		if result.Position = head.Size; err != nil || isConfirmed {
+		if result.Position, request.MinPosition, request.Root = head.Size, head.Size, head.Root[:]; err != nil || isConfirmed {
 			return "", err
 		}
 		return "a majority of " + string(shard), nil
@@ -152,7 +156,7 @@ func (o *Operator) Compact(ctx context.Context, shard entry.ShardName) (Compacti
 	var remaining []string
 	progress, done := make(chan []string), make(chan error)
 	go func() {
-		done <- CompactShard(ctx, o.Client, shard, result.Position, func(names []string) { progress <- names })
+		done <- compactHolders(ctx, o.Client, request, func(names []string) { progress <- names })
 	}()
 	for {
 		select {
