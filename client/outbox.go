@@ -294,10 +294,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		queue, records := getQueue(tx), tx.Bucket(entriesBucket)
 		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
 		now, maxEntryBytes := getFinishTime(tx), 0
-		var isSuperseded map[string]bool
-		if o.KeepsKeyOrder {
-			isSuperseded = findSuperseded(tx, entries)
-		}
+		keyOrder := keyOrderChecker{tx: tx}
 		for i, queued := range entries {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
@@ -312,13 +309,14 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 				if err == nil && record.outcome != Refused && getFingerprint(tx, queued.ID) == nil {
 					err = putFingerprint(tx, queued)
 				}
-				if isSuperseded[string(queued.ID)] {
+				isSuperseded := o.KeepsKeyOrder && keyOrder.isSuperseded(queued, record)
+				if isSuperseded {
 					record.finishTime, record.refusal.Message = now, strings.TrimSuffix(record.refusal.Message, supersededAdvice)+supersededAdvice
 					err = records.Put(queued.ID, record.encode())
 				}
 				if err != nil {
 					return err
-				} else if record.outcome != Refused || isSuperseded[string(queued.ID)] {
+				} else if record.outcome != Refused || isSuperseded {
 					continue
 				}
 				if err := updateFormerReceipts(tx, queued, record); err != nil {
@@ -328,17 +326,13 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					pushID = pushRequeuedID
 				}
 			}
-			var salted *pendingEntry
-			var condition *signedCondition
-			if queued.IfLastPosition == nil {
-				salted = newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: queued.Events})
-			} else {
-				salted, condition = newConditionalEntry(*queued.IfLastPosition, queued.Events), &signedCondition{lastPosition: *queued.IfLastPosition}
+			record, err := newQueuedRecord(queued)
+			if err != nil {
+				return err
 			}
-			if salted.hasResult() {
-				return salted.result.Err
+			if getFormerReceipts(tx, queued.ID) == nil {
+				keyOrder.addQueued(queued.ID, queued.Events)
 			}
-			record := outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition}
 			o.enqueuedIDs.Store(string(queued.ID), o.enqueueCount)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
 			if err := cmp.Or(pushID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
@@ -350,6 +344,21 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		}
 		return cmp.Or(growReserve(tx, maxEntryBytes), growRefusalReserve(tx))
 	}))
+}
+
+// newQueuedRecord validates and salts the events of queued.
+func newQueuedRecord(queued OutboxEntry) (outboxRecord, error) {
+	var salted *pendingEntry
+	var condition *signedCondition
+	if queued.IfLastPosition == nil {
+		salted = newPendingEntry(entry.Entry{Kind: entry.KindEvents, Events: queued.Events})
+	} else {
+		salted, condition = newConditionalEntry(*queued.IfLastPosition, queued.Events), &signedCondition{lastPosition: *queued.IfLastPosition}
+	}
+	if salted.hasResult() {
+		return outboxRecord{}, salted.result.Err
+	}
+	return outboxRecord{outcome: Unknown, data: encodeUnsigned(salted.content.Events), condition: condition}, nil
 }
 
 func pushQueuedID(queue *bbolt.Bucket, id []byte) error {
@@ -407,10 +416,10 @@ func (o *Outbox) convertRecord(id []byte, record *outboxRecord) (OutboxResult, e
 	return result, err
 }
 
-// CountQueued returns the number of entries that have no final result.
+// CountQueued returns the number of entries that have no final result, including those of KeepRepeats.
 func (o *Outbox) CountQueued() (count int, _ error) {
 	err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		count = countQueued(tx)
+		count = countQueued(tx) + len(listRepeatedIDs(tx))
 		return nil
 	})
 	return count, o.convertError(err)

@@ -62,6 +62,9 @@ func (u *upload) checkReceipts(ctx context.Context) error {
 		err = u.checkDeferredReceipts(ctx)
 	}
 	if err == nil {
+		err = u.resolveRepeats()
+	}
+	if err == nil {
 		err = u.reinstateFormerReceipts(ctx)
 	}
 	u.areReceiptsConfirmed.Store(err == nil)

@@ -97,48 +97,52 @@ func deleteKeys(bucket *bbolt.Bucket, prefix []byte, isObsolete func(key []byte)
 	return err
 }
 
-// findSuperseded returns the IDs of those entries that were refused with the same Fingerprint, and whose
-// keys have a later entry that is saved or queued. A condition keeps the order by itself.
-func findSuperseded(tx *bbolt.Tx, entries []OutboxEntry) map[string]bool {
-	records, retriable, isSuperseded := tx.Bucket(entriesBucket), tx.Bucket(retriableBucket), map[string]bool{}
-	var queuedOrders map[keyPrefix]uint64
-	for _, retried := range entries {
-		encoded := records.Get(retried.ID)
-		if encoded == nil || retried.IfLastPosition != nil {
-			continue
-		}
-		// Enqueue reports a damaged record.
-		record, _ := decodeOutboxRecord(retried.ID, encoded)
-		if record.outcome != Refused || record.isLost() {
-			continue
-		}
-		if fingerprint := getFingerprint(tx, retried.ID); fingerprint != nil && !bytes.Equal(fingerprint, retried.Fingerprint) {
-			continue
-		}
-		if queuedOrders == nil {
-			queuedOrders = findQueuedOrders(tx)
-		}
-		isSuperseded[string(retried.ID)] = slices.ContainsFunc(retried.Events, func(event entry.Event) bool {
-			prefix := computeKeyPrefix(event)
-			order := getKeyOrder(retriable, append(prefix[:], retried.ID...))
-			return order == math.MaxUint64 || queuedOrders[prefix] >= order
-		})
-	}
-	return isSuperseded
+// keyOrderChecker implements KeepsKeyOrder in one call of Enqueue.
+type keyOrderChecker struct {
+	tx *bbolt.Tx
+	// queuedOrders has the highest getKeyOrder among the queued entries of each key. It is loaded on first use.
+	queuedOrders map[keyPrefix]uint64
 }
 
-// findQueuedOrders returns the highest getKeyOrder among the queued entries of each key.
-func findQueuedOrders(tx *bbolt.Tx) map[keyPrefix]uint64 {
-	orders, cursor := map[keyPrefix]uint64{}, getQueue(tx).Cursor()
-	for _, id := cursor.First(); id != nil; _, id = cursor.Next() {
+// isSuperseded reports whether retried, which has record, was refused with the same Fingerprint, and one of its
+// keys has a later entry that is saved or queued. A condition keeps the order by itself.
+func (c *keyOrderChecker) isSuperseded(retried OutboxEntry, record outboxRecord) bool {
+	if retried.IfLastPosition != nil || record.outcome != Refused || record.isLost() {
+		return false
+	}
+	if fingerprint := getFingerprint(c.tx, retried.ID); fingerprint != nil && !bytes.Equal(fingerprint, retried.Fingerprint) {
+		return false
+	}
+	if c.queuedOrders == nil {
+		c.loadQueuedOrders()
+	}
+	return slices.ContainsFunc(retried.Events, func(event entry.Event) bool {
+		prefix := computeKeyPrefix(event)
+		order := getKeyOrder(c.tx.Bucket(retriableBucket), append(prefix[:], retried.ID...))
+		return order == math.MaxUint64 || c.queuedOrders[prefix] >= order
+	})
+}
+
+// loadQueuedOrders omits the requeued entries. They superseded the earlier ones when they were first saved.
+func (c *keyOrderChecker) loadQueuedOrders() {
+	c.queuedOrders = map[keyPrefix]uint64{}
+	cursor := getQueue(c.tx).Cursor()
+	for key, id := cursor.First(); id != nil; key, id = cursor.Next() {
 		// Upload reports a damaged record.
-		record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
-		if content, err := decodeQueued(record.data); err == nil {
-			for _, event := range content.Events {
-				prefix := computeKeyPrefix(event)
-				orders[prefix] = max(orders[prefix], getKeyOrder(tx.Bucket(retriableBucket), append(prefix[:], id...)))
-			}
+		record, _ := decodeOutboxRecord(id, c.tx.Bucket(entriesBucket).Get(id))
+		if content, err := decodeQueued(record.data); err == nil && !isRequeued(key) {
+			c.addQueued(id, content.Events)
 		}
 	}
-	return orders
+}
+
+// addQueued must get each entry that joins the end of the queue.
+func (c *keyOrderChecker) addQueued(id []byte, events []entry.Event) {
+	if c.queuedOrders == nil {
+		return
+	}
+	for _, event := range events {
+		prefix := computeKeyPrefix(event)
+		c.queuedOrders[prefix] = max(c.queuedOrders[prefix], getKeyOrder(c.tx.Bucket(retriableBucket), append(prefix[:], id...)))
+	}
 }

@@ -53,3 +53,27 @@ func releaseReserve(tx *bbolt.Tx) error {
 	}
 	return tx.DeleteBucket(reserveBucket)
 }
+
+// updateWithReserve calls update for each of items in one transaction. On a full disk it uses the reserve, in as many transactions as that needs.
+func updateWithReserve[T any](o *Outbox, items []T, update func(*bbolt.Tx, T) error) error {
+	if len(items) == 0 {
+		return nil
+	}
+	updateItems := func(tx *bbolt.Tx) (err error) {
+		for _, item := range items {
+			err = cmp.Or(err, update(tx, item))
+		}
+		return err
+	}
+	err := o.database.Update(updateItems)
+	if err != nil && o.database.Update(releaseReserve) == nil {
+		if half := len(items) / 2; half > 0 {
+			if err := updateWithReserve(o, items[:half], update); err != nil {
+				return err
+			}
+			return updateWithReserve(o, items[half:], update)
+		}
+		err = o.database.Update(updateItems)
+	}
+	return o.convertError(err)
+}

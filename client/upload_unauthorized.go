@@ -48,30 +48,15 @@ func (u *upload) passWaitingEntries(batch []queuedEntry) ([]queuedEntry, error) 
 	return batch[waitingCount:], u.moveToQueueEnd(batch[:waitingCount])
 }
 
-// moveToQueueEnd takes entries from the front of the queue. On a full disk it uses the reserve, as storeBatch does.
+// moveToQueueEnd takes entries from the front of the queue.
 func (u *upload) moveToQueueEnd(batch []queuedEntry) error {
-	if len(batch) == 0 {
-		return nil
-	}
-	moveBatch := func(tx *bbolt.Tx) (err error) {
-		queue := getQueue(tx)
-		queue.FillPercent = 1
-		for _, queued := range batch {
-			err = cmp.Or(err, queue.Delete(queued.queueKey), pushQueuedID(queue, queued.id))
-		}
-		return err
-	}
-	err := u.database.Update(moveBatch)
-	if err != nil && u.database.Update(releaseReserve) == nil {
-		if half := len(batch) / 2; half > 0 {
-			if err := u.moveToQueueEnd(batch[:half]); err != nil {
-				return err
-			}
-			return u.moveToQueueEnd(batch[half:])
-		}
-		err = u.database.Update(moveBatch)
-	}
-	return u.convertError(err)
+	return updateWithReserve(u.Outbox, batch, moveQueuedEntry)
+}
+
+func moveQueuedEntry(tx *bbolt.Tx, queued queuedEntry) error {
+	queue := getQueue(tx)
+	queue.FillPercent = 1
+	return cmp.Or(queue.Delete(queued.queueKey), pushQueuedID(queue, queued.id))
 }
 
 func (o *Outbox) mayRefuse(id []byte) bool {

@@ -24,8 +24,9 @@ type fixture struct {
 	payloadBytes   int
 }
 
-func newFixture(t *testing.T) *fixture {
-	cluster := fakecluster.Start(t, 1)
+func newFixture(t *testing.T) *fixture { return newClusterFixture(t, fakecluster.Start(t, 1)) }
+
+func newClusterFixture(t *testing.T, cluster *fakecluster.Cluster) *fixture {
 	writer := cluster.Log.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend, TypePrefixes: []string{"scan"}})
 	reader := cluster.Log.AddWriter("reader", entry.PermissionRead)
 	return &fixture{

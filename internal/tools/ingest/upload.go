@@ -54,8 +54,8 @@ func (r *Run) enqueueEntries(entries []client.OutboxEntry) error {
 // appendEntries queues and uploads entries, and returns their results.
 func (r *Run) appendEntries(ctx context.Context, entries []client.OutboxEntry) ([]client.Result, error) {
 	// Enqueue skips saved entries, so a repeated input first learns which of them the shard has lost.
-	if !r.outbox.AreReceiptsConfirmed() && r.mayUpload() && slices.ContainsFunc(entries, r.wasSaved) {
-		r.confirmReceipts(ctx)
+	if r.mayUpload() && slices.ContainsFunc(entries, r.wasSaved) {
+		r.uploadErr, r.uploadTime = r.outbox.CheckReceipts(ctx, r.logClient), time.Now()
 	}
 	if r.enqueueEntries(entries) != nil {
 		// On a full disk, only an upload makes room.
@@ -66,16 +66,19 @@ func (r *Run) appendEntries(ctx context.Context, entries []client.OutboxEntry) (
 	}
 	results := r.uploadEntries(ctx, entries)
 	r.hasEarlierQueue = false
+	var unconfirmed []client.OutboxEntry
 	for index := range results {
 		if results[index].Outcome == "" {
 			stored, err := r.outbox.GetResult(entries[index].ID)
 			if err != nil {
 				return nil, err
 			}
-			results[index] = r.convertStoredResult(stored.Result)
+			if results[index] = r.convertStoredResult(stored.Result); results[index].Outcome == client.Unknown && stored.Events == nil {
+				unconfirmed = append(unconfirmed, entries[index])
+			}
 		}
 	}
-	return results, nil
+	return results, r.outbox.KeepRepeats(unconfirmed...)
 }
 
 // wasSaved relies on an entry having no events once it was saved, even if its receipt is unconfirmed or lost.
@@ -180,7 +183,11 @@ func (r *Run) uploadQueue(ctx context.Context) error {
 	if err != nil {
 		return r.newQueuedError(err)
 	}
-	return nil
+	count, err := r.outbox.CountQueued()
+	if count > 0 {
+		return r.newQueuedError(entry.Errorf(entry.CodeUnavailable, "the shard cannot prove the receipts of %d repeated entries now", count))
+	}
+	return err
 }
 
 func (r *Run) getRetryAdvice() string {

@@ -107,3 +107,21 @@ func TestFirstRepeatAfterARestoreAppendsALostRequestAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestLostRequestThatIsRepeatedInAnOutageIsUploadedAfterIt(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		cluster := fakecluster.StartInVirtualTime(t, 1)
+		signer, backupPosition := cluster.Log.AddWriter("scanner", entry.PermissionAppend).Signers[0], cluster.Log.GetPosition()
+		appender := testutil.Must(OpenAppender(cluster.NewClient(signer), t.TempDir(), time.Hour))
+		defer appender.Close()
+		content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+		testutil.RequireNoError(t, appender.AppendEvents(t.Context(), cluster.Log.Name, "key", content).Err)
+		cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+		testutil.RequireCode(t, appender.AppendEvents(t.Context(), cluster.Log.Name, "key", content).Err, entry.CodeOutcomeUnknown)
+		restored := cluster.Log.Fork(backupPosition)
+		cluster.SetBehavior(fakecluster.Behavior{Log: restored})
+		if time.Sleep(time.Minute); restored.GetPosition() != backupPosition+1 {
+			t.Errorf("the log has position %d, expected %d", restored.GetPosition(), backupPosition+1)
+		}
+	})
+}

@@ -113,6 +113,7 @@ func (u *uploader) getUnansweredResult(pending *request, cause error) client.Res
 	if u.isUnqueued(pending) {
 		return newUnqueuedRefusal(cause)
 	}
+	logFailure("keep a repeated request", u.outbox.KeepRepeats(pending.OutboxEntry))
 	return newUnknownResult(cause)
 }
 
@@ -197,6 +198,7 @@ func (u *uploader) uploadBatch(ctx context.Context, batch []*request) (lost []*r
 			lost = append(lost, pending)
 			continue
 		case err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed():
+			logFailure("keep a repeated request", u.outbox.KeepRepeats(pending.OutboxEntry))
 			stored.Result = newUnknownResult(cmp.Or(enqueueErr, uploadErr, err))
 		}
 		pending.result <- stored.Result
