@@ -72,7 +72,7 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 		signed[index].condition = addHoldKeys(signed[index].condition, content)
 	}
 	submitPart := func(part []signedEntry) []Result {
-		return c.submitEntries(ctx, shard, part, slices.Repeat([]bool{mayHaveCopies}, len(part)), false)
+		return c.submitEntries(ctx, shard, part, slices.Repeat([]bool{mayHaveCopies}, len(part)))
 	}
 	var pacer erasurePacer
 	for index := 0; index < len(entries)-1 && entries[index].Tombstone != nil; index++ {

@@ -78,7 +78,7 @@ type Outbox struct {
 	// refused. Otherwise it and all later entries wait for a grant. By default an entry is refused only
 	// by the first Upload after it has joined the queue, since the grant of an older one may have expired meanwhile.
 	MayRefuse func(id []byte) bool
-	// IsUnordered, if set before Upload, lets later entries pass those that wait for a grant.
+	// IsUnordered, if set before Upload, lets later entries pass those that wait for a grant, or whose condition the shard cannot check.
 	IsUnordered bool
 	// KeepsKeyOrder, if set before Enqueue, leaves a refused entry refused once a later entry with one of its keys is saved or queued.
 	// That applies neither to one with a condition, nor to one that returns with another Fingerprint.
@@ -95,8 +95,9 @@ type Outbox struct {
 	shard       entry.ShardName
 	database    outboxDatabase
 	uploadMutex sync.Mutex
-	// nextDeferredCheckTime is guarded by uploadMutex.
+	// nextDeferredCheckTime and postponements, which is keyed by ID, are guarded by uploadMutex.
 	nextDeferredCheckTime time.Time
+	postponements         map[string]postponement
 	// closeMutex is held for reading by read transactions, which may use the pages that zeroFreePages overwrites.
 	// It is taken after uploadMutex, and never inside a transaction.
 	closeMutex sync.RWMutex
@@ -219,7 +220,7 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	if err != nil {
 		return nil, entry.AsError(fmt.Errorf("open outbox %s: %w", path, err))
 	}
-	outbox := &Outbox{shard: shard, database: database}
+	outbox := &Outbox{shard: shard, database: database, postponements: map[string]postponement{}}
 	err = database.Update(func(tx *bbolt.Tx) error {
 		if err := createBuckets(tx); err != nil {
 			return err

@@ -69,6 +69,33 @@ func resetPartialOutbox(path string) error {
 	return errors.Join(err, file.Close())
 }
 
+// IsOutboxUninitialized reports whether the creation of the file at GetOutboxPath was cut short, as by a full disk.
+// Such a file never held an entry.
+func IsOutboxUninitialized(directory string, shard entry.ShardName) (isUninitialized bool) {
+	path := GetOutboxPath(directory, shard)
+	// OpenOutbox reports any error.
+	_ = catchDamage(func() error {
+		if err := resetPartialOutbox(path); err != nil {
+			return err
+		}
+		if info, err := os.Stat(path); err != nil || info.Size() == 0 {
+			isUninitialized = err == nil
+			return err
+		}
+		database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: outboxLockTimeout, ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		defer database.Close()
+		return database.View(func(tx *bbolt.Tx) error {
+			// bbolt writes the transaction IDs 0 and 1 when it creates a file.
+			isUninitialized = tx.ID() <= 1
+			return nil
+		})
+	})
+	return isUninitialized
+}
+
 // checkOutboxLength refuses a truncated file, which a write would extend with zeros.
 func checkOutboxLength(path string) error {
 	info, _ := os.Stat(path)

@@ -33,11 +33,15 @@ const droppedKey = "?"
 
 // encodeWithoutPayloads returns the stored form of a refused entry under DropsRefusedPayloads, which lacks the keys too.
 func encodeWithoutPayloads(events []entry.Event) []byte {
+	return encodeUnsigned(cloneWithoutPayloads(events))
+}
+
+func cloneWithoutPayloads(events []entry.Event) []entry.Event {
 	events = slices.Clone(events)
 	for index := range events {
 		events[index].Key, events[index].Payload = []byte(droppedKey), nil
 	}
-	return encodeUnsigned(events)
+	return events
 }
 
 // getKeyOrder returns the value of markKey in retriable, which may be nil. An entry without one is later than all refused ones.

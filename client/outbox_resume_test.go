@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"google.golang.org/protobuf/proto"
@@ -122,6 +123,14 @@ func TestUnorderedUploadPassesAConditionThatTheShardCannotCheck(t *testing.T) {
 			return handle(data)
 		})
 		testutil.RequireCode(t, outbox.Upload(t.Context(), f.client, nil), entry.CodeNotReady)
-		testutil.ExpectFailure(t, "the entry is queued", testutil.Must(outbox.GetResult([]byte("plain"))).Err)
+		testutil.RequireNoError(t, testutil.Must(outbox.GetResult([]byte("plain"))).Err)
+		enqueuePayloads(t, outbox, "later")
+		startTime := time.Now()
+		testutil.RequireCode(t, outbox.Upload(t.Context(), f.client, nil), entry.CodeNotReady)
+		requireEqual(t, "the later entry was delayed", time.Since(startTime) > time.Second, false)
+		f.SetBehavior(fakecluster.Behavior{})
+		time.Sleep(time.Hour)
+		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+		f.requireUploaded(outbox, "plain", "later", "conditional")
 	})
 }

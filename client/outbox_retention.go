@@ -128,7 +128,7 @@ func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	}
 	for _, id := range expired {
 		err = cmp.Or(err, records.Delete(id))
-		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket, formerReceiptBucket, repeatBucket} {
+		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket, formerReceiptBucket, formerSignatureBucket, repeatBucket} {
 			if bucket := tx.Bucket(name); bucket != nil {
 				err = cmp.Or(err, bucket.Delete(id))
 			}

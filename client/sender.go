@@ -135,12 +135,20 @@ func (s *sender) handleSetupError(err *entry.Error) {
 // releases the mutex meanwhile.
 func (s *sender) confirmFirstFailure() {
 	failure := s.pipeline.getFirstFailure()
-	if failure == nil || !endsSession(failure.Code) {
+	if failure == nil || !endsSession(failure.Code) && (!isDeniedByGrant(failure.Code) || s.pipeline.numbered[0].hasResult()) {
 		return
 	}
 	pending, session := s.pipeline.numbered[0], s.pipeline.session
 	first, filler := session.addHeader(pending.content, s.pipeline.firstSequence), session.addHeader(entry.Entry{Kind: entry.KindEvents}, s.pipeline.firstSequence)
 	first.Signatures = pending.sent.signatures
+	isGrantReplaced := isDeniedByGrant(failure.Code)
+	if isGrantReplaced {
+		s.mutex.Unlock()
+		isGrantReplaced = s.client.isGrantReplaced(s.ctx, s.getTarget().name, &first)
+		if s.mutex.Lock(); !isGrantReplaced {
+			return
+		}
+	}
 	if !pending.hasResult() {
 		// If filler is saved, first and its successors are signed again, so no delayed successor may continue it.
 		filler.Session, filler.Continues = filler.Session+1, false
@@ -161,6 +169,9 @@ func (s *sender) confirmFirstFailure() {
 	sendsContent := !isRefused && !isReversedByRotation(entry.GetCode(result.Err)) && result.Outcome != Unknown
 	if sendsContent {
 		result = s.client.confirmRefusal(s.ctx, s.getTarget().name, signedEntry{first.Encode(), condition, s.getForPort()}, s.options.KeepProofs)
+	}
+	if isGrantReplaced && isDeniedByGrant(entry.GetCode(result.Err)) {
+		result, s.state, s.idleSessions = newReplacedGrantResult(first.Grant), nil, nil
 	}
 	s.mutex.Lock()
 	pending.hasDelayedCopy = pending.hasDelayedCopy || sendsContent

@@ -60,12 +60,14 @@ type submission struct {
 	keepProofs bool
 	// results has one element for each leading entry that is saved, or whose fallback is.
 	results []Result
-	// isAmbiguous[i] reports that entries[i] has been saved, or that a copy may still be.
+	// isAmbiguous[i] reports that an attempt of entries[i] went unanswered, so that it may be saved without a receipt.
 	isAmbiguous []bool
 	// receipts holds the results of entries that were saved behind one that was not.
 	receipts map[int]Result
 	// refusal is the final verdict on entries[len(results)].
 	refusal *entry.Error
+	// conditionDeadline, unless it is zero, is when entry.CodeNotReady becomes the refusal of an entry with a condition.
+	conditionDeadline time.Time
 }
 
 // Submit appends entries that are already signed, in order, and returns one result for each. Any
@@ -89,13 +91,18 @@ func (c *Client) submitEncoded(ctx context.Context, shard entry.ShardName, entri
 	for i, data := range entries {
 		signed[i].data = data
 	}
-	return c.submitEntries(ctx, shard, signed, slices.Repeat([]bool{mayHaveCopies}, len(entries)), false)
+	return c.submitEntries(ctx, shard, signed, slices.Repeat([]bool{mayHaveCopies}, len(entries)))
 }
 
-// submitEntries is Submit. If isOutbox, it sets Result.Proof, and a failure covers only the attempts of this call:
+func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isAmbiguous []bool) []Result {
+	return (&submission{client: c, shard: shard, entries: entries, isAmbiguous: isAmbiguous}).submitAll(ctx)
+}
+
+// submitAll is Submit. With keepProofs, which an Outbox sets, it sets Result.Proof, and a failure covers only the attempts of this call:
 // an Outbox keeps an entry without a verdict queued, and fences one that a rotation could validate.
-func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isAmbiguous []bool, isOutbox bool) []Result {
-	s := submission{client: c, keepProofs: isOutbox, shard: shard, entries: entries, isAmbiguous: isAmbiguous, receipts: map[int]Result{}}
+func (s *submission) submitAll(ctx context.Context) []Result {
+	c, shard, entries, isOutbox := s.client, s.shard, s.entries, s.keepProofs
+	s.receipts = map[int]Result{}
 	var err error
 	for hasStreamed := false; len(s.results) < len(entries) && err == nil && s.refusal == nil; {
 		if !hasStreamed && s.shouldStream() {
@@ -185,7 +192,8 @@ func (s *submission) sendBatch(ctx context.Context, endpoint Endpoint) error {
 	switch {
 	case failure == nil || len(s.results) > start:
 		return nil
-	case classifyRefusal(failure.Code) != refusalTransient || failure.Code == entry.CodeSequenceGap:
+	case classifyRefusal(failure.Code) != refusalTransient || failure.Code == entry.CodeSequenceGap,
+		failure.Code == entry.CodeNotReady && s.entries[start].condition != nil && !s.conditionDeadline.IsZero() && time.Now().After(s.conditionDeadline):
 		s.refusal = failure
 		return nil
 	case !retry.IsRetriable(failure.Code):

@@ -104,7 +104,7 @@ func (s *submissionStream) receiveResponse(ctx context.Context) error {
 	}
 	for i, result := range results {
 		if index := int(response.GetResults()[i].GetId()); result.hasUsedSequence() {
-			s.receipts[index] = result
+			s.receipts[index], s.isAmbiguous[index] = result, attempts[i].wasAmbiguous
 			s.window.observeSaved(time.Since(attempts[i].sendTime), s.client.cluster.timeout, len(s.inFlight))
 		} else if result.Outcome == Refused {
 			s.isAmbiguous[index] = attempts[i].wasAmbiguous

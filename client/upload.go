@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -25,6 +26,8 @@ type queuedEntry struct {
 	record       outboxRecord
 	content      *entry.Entry
 	proof        *verifier.ReceiptFile
+	// unansweredRecord is set by markUnanswered.
+	unansweredRecord []byte
 }
 
 func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.Signature{} }
@@ -51,6 +54,8 @@ type upload struct {
 	damageErr error
 	// waitErrors maps the ID of each entry that this upload has moved to the end of the queue to the reason.
 	waitErrors map[string]error
+	// failedSequences has the sequence number from which the shard cannot save a session's entries.
+	failedSequences map[sessionKey]uint64
 	// isSplit reports that the country's shard has answered entry.CodeMoved.
 	isSplit bool
 }
@@ -72,7 +77,8 @@ func (u *upload) runUpload(ctx context.Context) error {
 	u.uploadMutex.Lock()
 	defer u.uploadMutex.Unlock()
 	defer u.forgetEnqueuedIDs(u.getEnqueueCount())
-	u.waitErrors = map[string]error{}
+	u.waitErrors, u.failedSequences = map[string]error{}, map[sessionKey]uint64{}
+	u.forgetExpiredPostponements()
 	err := u.uploadQueue(ctx)
 	if u.damageErr != nil {
 		return errors.Join(u.damageErr, err)
@@ -101,8 +107,12 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 		if err := u.followUnsplitPort(ctx, batch); err != nil {
 			return err
 		}
-		if !batch[0].isSigned() {
-			batch, err = u.signBatch(ctx, batch)
+		if batch[0].isSigned() {
+			for index := range batch {
+				batch[index].markUnanswered()
+			}
+		} else {
+			batch, err = u.prepareBatch(ctx, batch)
 		}
 		if err == nil && len(batch) > 0 {
 			err = u.submitBatch(ctx, batch)
@@ -150,12 +160,27 @@ func (u *upload) dequeueDamaged(damaged queuedEntry) error {
 	return u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return getQueue(tx).Delete(damaged.queueKey) }))
 }
 
+// prepareBatch returns the next entries to submit, which may be none, with their signatures.
+func (u *upload) prepareBatch(ctx context.Context, batch []queuedEntry) ([]queuedEntry, error) {
+	batch, err := u.passPostponedEntries(batch)
+	if err != nil || len(batch) == 0 {
+		return nil, err
+	}
+	signed, err := u.findFormerSignatures(ctx, batch)
+	if err != nil {
+		return nil, err
+	} else if len(signed) > 0 {
+		return signed, u.storeBatch(signed)
+	}
+	if batch, err = u.cutAtFormerSignature(ctx, batch); err != nil {
+		return nil, err
+	}
+	return u.signBatch(ctx, batch)
+}
+
 // signBatch signs, stores and returns the leading entries that one grant allows, or refuses those
 // that none allows.
 func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, err error) {
-	if err := u.waitErrors[string(batch[0].id)]; err != nil {
-		return nil, err
-	}
 	// A requeued entry can precede signed ones of the current session.
 	if !u.session.allowsContent(batch[0].content) || isRequeued(batch[0].queueKey) {
 		if u.state, err = u.fetchWriterState(ctx); err != nil {
@@ -205,12 +230,29 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 	shard := batch[0].record.getShard(u.shard)
 	resolved := u.resolveConditions(ctx, shard, batch)
-	results := u.client.submitEntries(ctx, shard, resolved.entries, make([]bool, len(resolved.entries)), true)
+	request := submission{client: u.client, shard: shard, entries: resolved.entries, isAmbiguous: make([]bool, len(resolved.entries)), keepProofs: true}
+	if u.IsUnordered {
+		request.conditionDeadline = time.Now().Add(u.getConditionTimeout())
+	}
+	results := request.submitAll(ctx)
+	for index, isAmbiguous := range request.isAmbiguous {
+		if isAmbiguous {
+			batch[index].markUnanswered()
+		}
+	}
 	failedIndex := slices.IndexFunc(results, func(result Result) bool { return !result.hasUsedSequence() })
-	if failedIndex >= 0 && (endsSession(entry.GetCode(results[failedIndex].Err)) || hasNoncanonicalKey(results[failedIndex])) {
-		confirmed := u.client.confirmRefusal(ctx, shard, resolved.entries[failedIndex], true)
-		if isReversedByRotation(entry.GetCode(confirmed.Err)) || hasNoncanonicalKey(confirmed) {
-			confirmed = u.client.fenceSequence(ctx, shard, batch[failedIndex].content, resolved.entries[failedIndex])
+	var failureCode entry.Code
+	if failedIndex >= 0 {
+		failureCode = entry.GetCode(results[failedIndex].Err)
+	}
+	isGrantReplaced := isDeniedByGrant(failureCode) && u.client.isGrantReplaced(ctx, shard, batch[failedIndex].content)
+	if failedIndex >= 0 && (endsSession(failureCode) || hasNoncanonicalKey(results[failedIndex]) || isGrantReplaced) {
+		confirmed, content := u.client.confirmRefusal(ctx, shard, resolved.entries[failedIndex], true), batch[failedIndex].content
+		switch code := entry.GetCode(confirmed.Err); {
+		case isGrantReplaced && isDeniedByGrant(code), code == entry.CodeWrongKey && u.client.isGrantForeign(ctx, shard, content):
+			confirmed = newReplacedGrantResult(content.Grant)
+		case isReversedByRotation(code) || hasNoncanonicalKey(confirmed):
+			confirmed = u.client.fenceSequence(ctx, shard, content, resolved.entries[failedIndex])
 		}
 		if results[failedIndex] = confirmed; confirmed.hasUsedSequence() {
 			results, failedIndex = results[:failedIndex+1], -1
@@ -223,21 +265,39 @@ func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 		}
 	}
 	for i, result := range results {
-		if i == failedIndex {
+		if i == failedIndex && request.refusal != nil && request.refusal.Code == entry.CodeNotReady {
+			if err := u.storeBatch(batch[:i]); err != nil {
+				return err
+			}
+			return u.postponeConditions(ctx, batch[i:], request.refusal, false)
+		} else if i == failedIndex {
 			return u.handleFailure(batch, i, result)
 		}
 		if result.Outcome == Refused {
 			batch[i].record.outcome, batch[i].record.refusal = Refused, *entry.AsError(cmp.Or(resolved.failures[i], result.Err))
 			continue
 		}
-		if batch[i].proof = result.Proof; u.ReceiptDirectory != "" {
-			if err := SaveReceipt(u.ReceiptDirectory, result); err != nil {
-				return cmp.Or(u.storeBatch(batch[:i]), err)
-			}
+		if err := u.setReceipt(&batch[i], result); err != nil {
+			return cmp.Or(u.storeBatch(batch[:i]), err)
 		}
-		batch[i].record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, isInCountry: shard != u.shard}
 	}
-	return cmp.Or(u.storeBatch(batch[:len(results)]), resolved.err)
+	if err := u.storeBatch(batch[:len(results)]); err != nil || resolved.err == nil {
+		return err
+	} else if rest := batch[len(results):]; u.IsUnordered && len(rest) > 0 && hasCondition(rest[0]) && ctx.Err() == nil {
+		return u.postponeConditions(ctx, rest, resolved.err, true)
+	}
+	return resolved.err
+}
+
+// setReceipt gives queued the record of its saved result.
+func (u *upload) setReceipt(queued *queuedEntry, result Result) error {
+	if queued.proof = result.Proof; u.ReceiptDirectory != "" {
+		if err := SaveReceipt(u.ReceiptDirectory, result); err != nil {
+			return err
+		}
+	}
+	queued.record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, isInCountry: queued.record.isInCountry}
+	return nil
 }
 
 // handleFailure stores the receipts before batch[failedIndex], and acts on that entry's failure.
@@ -254,7 +314,7 @@ func (u *upload) handleFailure(batch []queuedEntry, failedIndex int, result Resu
 	for i := failedIndex; i < len(batch); i++ {
 		batch[i].record.data = encodeUnsigned(batch[i].content.Events)
 	}
-	u.session = nil
+	u.session, u.failedSequences[failed.getSessionKey()] = nil, failed.content.Sequence
 	return u.storeBatch(batch)
 }
 
@@ -297,7 +357,11 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 	var err error
 	for _, last := range slices.Backward(batch) {
 		if last.record.outcome == Saved {
-			err = cmp.Or(tx.Bucket(shardBucket).Put(getLastReceiptKey(last.record.isInCountry), last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
+			// An entry with a former signature can get a receipt from before the last one.
+			key := getLastReceiptKey(last.record.isInCountry)
+			if stored, _ := decodeOutboxRecord(key, tx.Bucket(shardBucket).Get(key)); stored.position <= last.record.position {
+				err = cmp.Or(tx.Bucket(shardBucket).Put(key, last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
+			}
 			break
 		}
 	}
@@ -309,7 +373,7 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
 			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id), recordKeyOrder(tx, &batch[i]))
 		}
-		err = cmp.Or(err, records.Put(id, record.encodeWithinReserve(tx)))
+		err = cmp.Or(err, updateFormerSignatures(tx, &batch[i]), records.Put(id, record.encodeWithinReserve(tx)))
 	}
 	return err
 }

@@ -58,6 +58,11 @@ func hasCondition(queued queuedEntry) bool { return queued.record.condition != n
 // resolveConditions runs before each submission, because a signed entry can stay queued for any time.
 func (u *upload) resolveConditions(ctx context.Context, shard entry.ShardName, batch []queuedEntry) resolvedBatch {
 	resolved := resolvedBatch{failures: map[int]error{}}
+	if u.IsUnordered {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, u.getConditionTimeout())
+		defer cancel()
+	}
 	var resolutions []conditionResolution
 	if shard == u.shard && slices.ContainsFunc(batch, hasCondition) {
 		predecessor, err := u.client.findPredecessor(ctx, shard)

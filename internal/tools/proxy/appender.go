@@ -38,8 +38,9 @@ func OpenAppender(logClient *client.Client, directory string, retention time.Dur
 	a := &Appender{client: logClient, directory: directory, retention: retention, writers: map[entry.ShardName]*client.Writer{}, uploaders: map[entry.ShardName]*uploader{}}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	for _, file := range files {
-		if name, isOutbox := strings.CutSuffix(file.Name(), ".outbox"); isOutbox {
-			if _, err := a.getUploader(entry.ShardName(strings.ReplaceAll(name, ".", "/"))); err != nil {
+		name, isOutbox := strings.CutSuffix(file.Name(), ".outbox")
+		if shard := entry.ShardName(strings.ReplaceAll(name, ".", "/")); isOutbox && !client.IsOutboxUninitialized(directory, shard) {
+			if _, err := a.getUploader(shard); err != nil {
 				a.Close()
 				return nil, err
 			}
@@ -77,6 +78,9 @@ func (a *Appender) AppendEvents(ctx context.Context, shard entry.ShardName, idem
 	// One invalid entry would make Enqueue fail for all requests of its batch.
 	if err := (&entry.Entry{Kind: entry.KindEvents, Events: content.Events}).ValidateFields(); err != nil {
 		return newRefusal(err)
+	}
+	if shard == entry.GetRegistryName(shard.GetCountry()) {
+		return newRefusal(entry.Errorf(entry.CodeInvalidArgument, "%s is a registry, and takes no events", shard))
 	}
 	if err := a.checkShard(ctx, shard); err != nil {
 		if code := entry.GetCode(err); idempotencyKey == "" || code == entry.CodeUnknownShard || code == entry.CodeUnknownCountry {

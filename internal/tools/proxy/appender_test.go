@@ -2,9 +2,12 @@ package proxy
 
 import (
 	"context"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"go.etcd.io/bbolt"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -124,4 +127,25 @@ func TestLostRequestThatIsRepeatedInAnOutageIsUploadedAfterIt(t *testing.T) {
 			t.Errorf("the log has position %d, expected %d", restored.GetPosition(), backupPosition+1)
 		}
 	})
+}
+
+func TestStartWritesNothingToAnOutboxThatAFullDiskLeftUninitialized(t *testing.T) {
+	cluster, directory := fakecluster.Start(t, 1), t.TempDir()
+	testutil.RequireNoError(t, os.WriteFile(client.GetOutboxPath(directory, "nl/rtm"), nil, 0o600))
+	testutil.RequireNoError(t, testutil.Must(bbolt.Open(client.GetOutboxPath(directory, "nl/ams"), 0o600, nil)).Close())
+	testutil.RequireNoError(t, testutil.Must(client.OpenOutbox(directory, "nl/vli")).Close())
+	appender := testutil.Must(OpenAppender(cluster.NewClient(cluster.Country.AdminSigner), directory, time.Hour))
+	defer appender.Close()
+	if len(appender.uploaders) != 1 || appender.uploaders["nl/vli"] == nil {
+		t.Errorf("the start has opened the outboxes %v, expected only nl/vli", appender.uploaders)
+	}
+	testutil.RequireNoError(t, appender.AppendEvents(t.Context(), "nl/rtm", "key", Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}).Err)
+}
+
+func TestRequestForARegistryIsNotQueued(t *testing.T) {
+	cluster := fakecluster.Start(t, 1)
+	appender := testutil.Must(OpenAppender(cluster.NewClient(cluster.Log.AddWriter("scanner", entry.PermissionAppend).Signers[0]), t.TempDir(), time.Hour))
+	defer appender.Close()
+	content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+	testutil.RequireCode(t, appender.AppendEvents(t.Context(), "nl/_registry", "key", content).Err, entry.CodeInvalidArgument)
 }
