@@ -65,6 +65,27 @@ func TestRefusalsOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 	testutil.RequireCode(t, testutil.Must(outbox.GetResult([]byte("hold-002999"))).Err, entry.CodeTypeNotAllowed)
 }
 
+func TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload(t *testing.T) {
+	testutil.SkipIfShort(t)
+	disk := testutil.MountSmallDisk(t, 8<<20)
+	if disk == "" {
+		return
+	}
+	f := newFixture(t, 1)
+	outbox, entries := openOutbox(t, disk), makeHoldEntries(100, "hold")
+	for index := range entries {
+		entries[index].ID = append(entries[index].ID, make([]byte, 200)...)
+		for keyIndex := range 100 {
+			entries[index].Events = append(entries[index].Events, entry.Event{Type: "hold", Key: []byte{'k', byte(keyIndex)}})
+		}
+	}
+	testutil.RequireNoError(t, outbox.Enqueue(entries...))
+	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 8<<20), 0o600) == nil {
+		t.Fatal("the padding did not fill the disk")
+	}
+	testutil.ExpectFailure(t, "no space left on device", outbox.Upload(t.Context(), f.newScanClient(), nil))
+}
+
 func TestUnorderedUploadPassesAllWaitingEntriesWithOneStateQuery(t *testing.T) {
 	for _, expectedCode := range []entry.Code{entry.CodeTypeNotAllowed, entry.CodeUnavailable} {
 		t.Run(string(expectedCode), func(t *testing.T) {

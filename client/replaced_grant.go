@@ -46,3 +46,52 @@ func (c *Client) isGrantForeign(ctx context.Context, shard entry.ShardName, sign
 func newReplacedGrantResult(position uint64) Result {
 	return Result{Outcome: Refused, Err: entry.Errorf(entry.CodeSessionMismatch, "a recovery has given position %d to another grant", position)}
 }
+
+// isGrantUnpinned reports whether a majority confirms that the pins of the Client's key reject its grant at first.Grant,
+// and that the grant lacks the sequence number of first. Only a session's first entry is valid under such a grant.
+func (c *Client) isGrantUnpinned(ctx context.Context, shard, forPort entry.ShardName, first *entry.Entry) (bool, error) {
+	query := stateQuery{publicKey: c.signer.GetPublicKey(), includeUnaccepted: true, forPort: forPort}
+	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
+	if err != nil || len(c.listRequestPins(state, shard, query)) == 0 {
+		return false, err
+	}
+	areUnpinned, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (bool, error) {
+		state, err := c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
+		if entry.GetCode(err) == entry.CodeMoved {
+			return false, nil // The shard saves no more entries of the port.
+		} else if err != nil {
+			return false, err
+		}
+		return slices.ContainsFunc(state.grants, func(grant HeldGrant) bool {
+			next := session{grant: grant}
+			next.setStream(first.Stream)
+			return grant.Position == first.Grant && grant.IsUnaccepted && next.firstSequence <= first.Sequence
+		}), nil
+	}, func(a, b bool) bool { return a == b })
+	return err == nil && areUnpinned[0], err
+}
+
+// needsPinCheck reports whether the session's first entry is the next to be sent, on a connection that may follow a recovery.
+// The caller holds the mutex.
+func (s *sender) needsPinCheck() bool {
+	p := &s.pipeline
+	return len(s.client.cluster.pins) > 0 && s.options.Grant == 0 && s.connection != s.checkedConnection &&
+		p.session != nil && p.firstSequence == p.session.firstSequence && p.sendIndex == 0
+}
+
+// checkPinsAndUnlock ends the session if isGrantUnpinned.
+func (s *sender) checkPinsAndUnlock() error {
+	connection, first := s.connection, s.pipeline.session.addHeader(entry.Entry{}, s.pipeline.firstSequence)
+	s.mutex.Unlock()
+	isUnpinned, err := s.client.isGrantUnpinned(s.ctx, s.getTarget().name, s.getForPort(), &first)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.checkedConnection = connection; isUnpinned {
+		s.pipeline.endSession(entry.AsError(newReplacedGrantResult(first.Grant).Err))
+		s.state, s.idleSessions = nil, nil
+	}
+	return nil
+}

@@ -55,3 +55,22 @@ func TestWriterSignsAgainIfAnotherGrantHasItsGrantsPosition(t *testing.T) {
 		})
 	}
 }
+
+func TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
+	f := newFixture(t, 1)
+	options := f.GetClientOptions(f.client.GetSigner())
+	options.Pins = []client.Pin{{PublicKey: options.Signer.GetPublicKey(), Shard: shard, Issuer: f.Country.AdminSigner.GetPublicKey(), Subject: "scanner"}}
+	pinned := testutil.Must(client.New(options))
+	defer pinned.Close()
+	writer := pinned.NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	testutil.RequireNoError(t, writer.Connect(t.Context()))
+	f.restoreLog(f.Log.Fork(f.scanner.Grant - 1))
+	f.Log.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: options.Signer.GetPublicKey(), Subject: "unpinned", Permissions: entry.PermissionAppend}})
+	f.Log.AddWriter("scanner", entry.PermissionAppend)
+	var err error
+	if subject := f.Log.GetVerdict(testutil.Must(writer.Append(t.Context(), newEvent("p"))).Position).Subject; subject != "scanner" {
+		err = fmt.Errorf("the entry has the subject %s", subject)
+	}
+	testutil.ExpectFailure(t, "the entry has the subject unpinned", err)
+}

@@ -2,10 +2,13 @@ package split
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"go.etcd.io/bbolt"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -33,6 +36,15 @@ func (f *fixture) uploadWithoutReceipts(outbox *client.Outbox, holder *client.Cl
 	outbox.ReceiptDirectory = ""
 }
 
+func (f *fixture) restoreSingleNode(backup string) {
+	node := f.Nodes[0]
+	node.Kill()
+	testutil.RequireNoError(f.t, node.Wipe())
+	harness.Run(f.t, "", "restore", "nl/*", backup, "--config", node.Command[slices.Index(node.Command, "--config")+1]).RequireExitCode(f.t, 0)
+	f.MustStart(node)
+	f.MustRun("", "recover", "nl/*", "--head", filepath.Join(backup, "heads"))
+}
+
 func TestOutboxFollowsAPortThatARestoreLosesAndThatOpensAgain(t *testing.T) {
 	f, backup := startFixture(t, singleNode), t.TempDir()
 	f.MustRun("", "backup", "nl/*", backup)
@@ -46,12 +58,7 @@ func TestOutboxFollowsAPortThatARestoreLosesAndThatOpensAgain(t *testing.T) {
 		f.uploadWithoutReceipts(outbox, f.Client)
 		f.enqueueKeys(outbox, "unsigned")
 	}
-	node := f.Nodes[0]
-	node.Kill()
-	testutil.RequireNoError(t, node.Wipe())
-	harness.Run(t, "", "restore", "nl/*", backup, "--config", node.Command[slices.Index(node.Command, "--config")+1]).RequireExitCode(t, 0)
-	f.MustStart(node)
-	f.MustRun("", "recover", "nl/*", "--head", filepath.Join(backup, "heads"))
+	f.restoreSingleNode(backup)
 	for _, shard := range []entry.ShardName{country, port} {
 		if shard == port {
 			f.MustRun("", "shard", "create", "NLAMS")
@@ -72,6 +79,27 @@ func TestOutboxFollowsAPortThatARestoreLosesAndThatOpensAgain(t *testing.T) {
 			t.Errorf("%s has the keys %q, expected %q", shard, keys, expected)
 		}
 	}
+}
+
+func TestOutboxWithoutAnEpochFollowsAPortThatARestoreLoses(t *testing.T) {
+	f, backup, directory := startFixture(t, singleNode), t.TempDir(), t.TempDir()
+	f.MustRun("", "backup", "nl/*", backup)
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.waitUntilOpen()
+	outbox := testutil.Must(client.OpenOutbox(directory, port))
+	f.enqueueKeys(outbox, "saved")
+	testutil.RequireNoError(t, errors.Join(outbox.Upload(harness.NewContext(t), f.Client, nil), outbox.Close()))
+	// Release 9733fbdfae7e did not store this key.
+	database := testutil.Must(bbolt.Open(client.GetOutboxPath(directory, port), 0o600, nil))
+	testutil.RequireNoError(t, errors.Join(database.Update(func(tx *bbolt.Tx) error {
+		return tx.Bucket([]byte("shard/1")).Delete([]byte("shard epoch"))
+	}), database.Close()))
+	f.restoreSingleNode(backup)
+	f.MustRun("", "shard", "create", "NLAMS")
+	testutil.Must(f.Client.GetConfirmedRegistry(harness.NewContext(t), "nl"))
+	outbox = testutil.Must(client.OpenOutbox(directory, port))
+	defer func() { testutil.RequireNoError(t, outbox.Close()) }()
+	testutil.ExpectFailure(t, "belongs to the shard with ID", outbox.CheckReceipts(harness.NewContext(t), f.Client))
 }
 
 func TestOtherKeyUploadsAnEntryThatWasSignedForTheCountryShard(t *testing.T) {

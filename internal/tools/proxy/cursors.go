@@ -1,12 +1,15 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -27,8 +30,9 @@ type CursorStore struct {
 	states map[string]*deliveryState // by path
 }
 
-// A shard has two independent files, and each read is recorded in one. A read uses the fallback if the primary's
+// A shard has independent files, and each read is recorded in one. A read uses a fallback if the primary's
 // cursor cannot be checked, as when only a lagging replica answers or its segment is in an unreachable object store: it may be of another history.
+// The fallbacks after the first have a number.
 const (
 	primaryExtension  = ".cursor"
 	fallbackExtension = ".cursor-fallback"
@@ -54,16 +58,29 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 	extension := primaryExtension
 	checkCursors := func() (func(client.Cursor) error, error) {
 		recordCursor, err := s.beginRecording(ctx, shard, extension, resumedPosition)
-		if err == nil && resumedPosition != 0 {
-			_, err = s.beginRecording(ctx, shard, fallbackExtension, resumedPosition)
+		if err != nil || resumedPosition == 0 {
+			return recordCursor, err
+		}
+		fallbacks, err := s.loadFallbackStates(shard)
+		for index := 0; err == nil && index < len(fallbacks); index++ {
+			_, err = s.beginRecording(ctx, shard, getFallbackExtension(index), resumedPosition)
 		}
 		return recordCursor, err
 	}
 	recordCursor, err := checkCursors()
 	// Without a majority, a subscription would outlast the failure, and advance the fallback beyond a lagging replica too.
 	if err != nil && resumedPosition == 0 && entry.GetCode(err) != entry.CodeCorruptData && (!isSubscription || s.hasMajority(ctx, shard)) {
-		extension = fallbackExtension
-		recordCursor, err = checkCursors()
+		fallbacks, loadErr := s.loadFallbackStates(shard)
+		if loadErr != nil {
+			return nil, loadErr
+		}
+		// The highest position is the last to be evicted.
+		latest := slices.MaxFunc(fallbacks, func(a, b deliveryState) int { return cmp.Compare(a.Latest.Position, b.Latest.Position) })
+		extension = getFallbackExtension(slices.Index(fallbacks, latest))
+		if recordCursor, err = checkCursors(); err != nil && s.hasMajority(ctx, shard) {
+			extension = getFallbackExtension(slices.IndexFunc(fallbacks, func(state deliveryState) bool { return state.Latest.Position == 0 }))
+			recordCursor, err = checkCursors()
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -81,6 +98,27 @@ func (s *CursorStore) BeginRead(ctx context.Context, shard entry.ShardName, resu
 	}, nil
 }
 
+func getFallbackExtension(index int) string {
+	if index == 0 {
+		return fallbackExtension
+	}
+	return fmt.Sprint(fallbackExtension, "-", index+1)
+}
+
+func (s *CursorStore) getPath(shard entry.ShardName, extension string) string {
+	return filepath.Join(s.directory, strings.ReplaceAll(string(shard), "/", ".")+extension)
+}
+
+// loadFallbackStates returns the states of the shard's fallbacks, up to and including the first unused one.
+func (s *CursorStore) loadFallbackStates(shard entry.ShardName) (states []deliveryState, _ error) {
+	for {
+		state, err := s.loadState(s.getPath(shard, getFallbackExtension(len(states))))
+		if states = append(states, state); err != nil || state == (deliveryState{}) {
+			return states, err
+		}
+	}
+}
+
 func (s *CursorStore) hasMajority(ctx context.Context, shard entry.ShardName) bool {
 	_, isConfirmed, _ := s.client.GetHead(ctx, shard, 0)
 	return isConfirmed
@@ -88,7 +126,7 @@ func (s *CursorStore) hasMajority(ctx context.Context, shard entry.ShardName) bo
 
 // beginRecording is BeginRead for the shard's file with extension. It fails if that file's cursor cannot be checked.
 func (s *CursorStore) beginRecording(ctx context.Context, shard entry.ShardName, extension string, resumedPosition uint64) (func(client.Cursor) error, error) {
-	path := filepath.Join(s.directory, strings.ReplaceAll(string(shard), "/", ".")+extension)
+	path := s.getPath(shard, extension)
 	checked, err := s.loadState(path)
 	if err != nil {
 		return nil, err

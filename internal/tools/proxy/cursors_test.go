@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -152,6 +154,23 @@ func TestReadBeginsWhileBothCursorsAreEvicted(t *testing.T) {
 		testutil.RequireNoError(t, testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(evicted))
 		cluster.SetBehavior(fakecluster.Behavior{UnprovablePosition: evicted.Position})
 	}
-	_, err := store.BeginRead(t.Context(), fakecluster.Shard, 0, true)
-	testutil.ExpectFailure(t, "position 1 is evicted", err)
+	testutil.RequireNoError(t, testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, true))(client.Cursor{Position: 20}))
+	// The shard lacks that delivery, as after a restore.
+	cluster.SetBehavior(fakecluster.Behavior{})
+	_, err := NewCursorStore(store.client, store.directory).BeginRead(t.Context(), fakecluster.Shard, 20, true)
+	testutil.RequireCode(t, err, entry.CodeChainMismatch)
+}
+
+func TestFirstReadOfAShardIsDeliveredOnAFullDisk(t *testing.T) {
+	disk := testutil.MountSmallDisk(t, 1<<20)
+	if disk == "" {
+		return
+	}
+	cluster := fakecluster.Start(t, 1)
+	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), disk)
+	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 2<<20), 0o600) == nil {
+		t.Fatal("the padding did not fill the disk")
+	}
+	recordDelivery := testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, false))
+	testutil.ExpectFailure(t, "no space left on device", recordDelivery(client.Cursor{Position: 1}))
 }
