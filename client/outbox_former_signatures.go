@@ -79,6 +79,7 @@ func (u *upload) findFormerSignatures(ctx context.Context, batch []queuedEntry) 
 		if index < 0 {
 			break
 		}
+		candidates[index].markUnanswered()
 		signed = append(signed, candidates[index])
 	}
 	return signed, nil

@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -56,21 +57,42 @@ func TestWriterSignsAgainIfAnotherGrantHasItsGrantsPosition(t *testing.T) {
 	}
 }
 
-func TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
-	f := newFixture(t, 1)
+func (f *fixture) newPinnedClient() *client.Client {
 	options := f.GetClientOptions(f.client.GetSigner())
 	options.Pins = []client.Pin{{PublicKey: options.Signer.GetPublicKey(), Shard: shard, Issuer: f.Country.AdminSigner.GetPublicKey(), Subject: "scanner"}}
 	pinned := testutil.Must(client.New(options))
-	defer pinned.Close()
-	writer := pinned.NewWriter(shard, client.WriterOptions{})
-	defer writer.Close()
-	testutil.RequireNoError(t, writer.Connect(t.Context()))
+	f.t.Cleanup(pinned.Close)
+	return pinned
+}
+
+// restoreWithUnpinnedGrant is replaceScannerGrant with a grant of the scanner's key under another subject.
+func (f *fixture) restoreWithUnpinnedGrant() {
 	f.restoreLog(f.Log.Fork(f.scanner.Grant - 1))
-	f.Log.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: options.Signer.GetPublicKey(), Subject: "unpinned", Permissions: entry.PermissionAppend}})
+	f.Log.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: f.client.GetSigner().GetPublicKey(), Subject: "unpinned", Permissions: entry.PermissionAppend}})
 	f.Log.AddWriter("scanner", entry.PermissionAppend)
-	var err error
-	if subject := f.Log.GetVerdict(testutil.Must(writer.Append(t.Context(), newEvent("p"))).Position).Subject; subject != "scanner" {
-		err = fmt.Errorf("the entry has the subject %s", subject)
-	}
-	testutil.ExpectFailure(t, "the entry has the subject unpinned", err)
+}
+
+func TestWriterDoesNotUseAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		writer := f.newPinnedClient().NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		testutil.RequireNoError(t, writer.Connect(t.Context()))
+		f.SetBehavior(fakecluster.Behavior{IsDown: true})
+		results := make(chan client.Result, 1)
+		testutil.RequireNoError(t, writer.AppendAsync(t.Context(), []entry.Event{newEvent("p")}, func(result client.Result) { results <- result }))
+		time.Sleep(time.Second)
+		f.restoreWithUnpinnedGrant()
+		result := <-results
+		f.requireReceipt(result, "p")
+		requireEqual(t, "subject", f.Log.GetVerdict(result.Receipt.Position).Subject, "scanner")
+	})
+}
+
+func TestOutboxDoesNotUseAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
+	f, payloads := newFixture(t, 1), makePayloads("p", 2)
+	outbox, _ := f.crashDuringUpload(f.newPinnedClient(), 1, payloads)
+	f.restoreWithUnpinnedGrant()
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newPinnedClient(), nil))
+	f.requireUploaded(outbox, payloads...)
+	requireEqual(t, "subject", f.Log.GetVerdict(f.Log.GetPosition()).Subject, "scanner")
 }

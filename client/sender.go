@@ -37,6 +37,8 @@ type sender struct {
 	// stateRequestTime precedes the request for state, and verdictTime follows the latest verdict in endedGrants.
 	// Neither of them refuses an entry that was queued later, since a new grant may precede that entry.
 	stateRequestTime, verdictTime time.Time
+	// checkedConnection is the latest one for which the key's grants were fetched.
+	checkedConnection *appendConnection
 	// previousGrant is the grant of the latest session.
 	previousGrant uint64
 	// idleSessions holds, by grant, the sessions that ended only because an entry needed another grant.
@@ -313,7 +315,7 @@ func (s *sender) refreshState(content entry.Entry, targets []uint64) error {
 		return nil
 	})
 	if err == nil {
-		s.state, s.stateRequestTime = connection.state, requestTime
+		s.state, s.stateRequestTime, s.checkedConnection = connection.state, requestTime, connection
 	}
 	return err
 }
@@ -330,6 +332,9 @@ func (s *sender) sendBatch() error {
 		_, err := s.connect(nil)
 		return err
 	}
+	if s.needsPinCheck() {
+		return s.checkPinsAndUnlock()
+	}
 	shardID := s.takeBatch(time.Now())
 	s.deliverAndUnlock()
 	if !s.writeBatch(connection, shardID) {
@@ -342,7 +347,7 @@ func (s *sender) sendBatch() error {
 // a callback. If that takes more than signing and writing, it returns false and keeps the mutex.
 func (s *sender) trySendAndUnlock(now time.Time) bool {
 	connection := s.connection
-	if s.isSending || connection == nil || s.pipeline.sendIndex < len(s.pipeline.numbered) || s.pipeline.getNextAction() != actionSend {
+	if s.isSending || connection == nil || s.pipeline.sendIndex < len(s.pipeline.numbered) || s.pipeline.getNextAction() != actionSend || s.needsPinCheck() {
 		return false
 	}
 	s.isSending = true

@@ -229,6 +229,13 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 // submitBatch submits the signed entries and stores what it learns.
 func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 	shard := batch[0].record.getShard(u.shard)
+	if first := batch[0].content; batch[0].unansweredRecord != nil && !first.Continues && first.Signatures[0].PublicKey == u.client.signer.GetPublicKey() {
+		if isUnpinned, err := u.client.isGrantUnpinned(ctx, shard, u.getForPort(shard), first); err != nil {
+			return err
+		} else if isUnpinned {
+			return u.handleFailure(batch, 0, newReplacedGrantResult(first.Grant))
+		}
+	}
 	resolved := u.resolveConditions(ctx, shard, batch)
 	request := submission{client: u.client, shard: shard, entries: resolved.entries, isAmbiguous: make([]bool, len(resolved.entries)), keepProofs: true}
 	if u.IsUnordered {

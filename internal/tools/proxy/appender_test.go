@@ -149,3 +149,20 @@ func TestRequestForARegistryIsNotQueued(t *testing.T) {
 	content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
 	testutil.RequireCode(t, appender.AppendEvents(t.Context(), "nl/_registry", "key", content).Err, entry.CodeInvalidArgument)
 }
+
+func TestRepeatGetsItsReceiptOnceTheShardCanProveIt(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		cluster := fakecluster.StartInVirtualTime(t, 1)
+		appender := testutil.Must(OpenAppender(cluster.NewClient(cluster.Country.AdminSigner), t.TempDir(), time.Hour))
+		defer appender.Close()
+		content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+		sendRequest := func() error { return appender.AppendEvents(t.Context(), cluster.Log.Name, "key", content).Err }
+		testutil.RequireNoError(t, sendRequest())
+		cluster.SetBehavior(fakecluster.Behavior{UnprovablePosition: cluster.Log.GetPosition()})
+		testutil.RequireCode(t, sendRequest(), entry.CodeOutcomeUnknown)
+		cluster.SetBehavior(fakecluster.Behavior{})
+		testutil.ExpectFailure(t, "repeat the request with the same idempotency key", sendRequest())
+		time.Sleep(2 * time.Minute)
+		testutil.RequireNoError(t, sendRequest())
+	})
+}
