@@ -14,3 +14,5 @@ removes the signatures of its queued entries and forgets its ID. The upload then
 **Cost.** One more key in the file, which earlier releases ignore.
 
 **Limit.** An outbox of an earlier release gets that key at its first upload with this one. If the port is lost before then, nothing proves that the cluster is the same, and it stays refused.
+Such a file has only the lost shard's ID, receipts and signatures. The ID is a digest, and the restored registry has no trace of it, so no node can tell the file from one of another cluster.
+`TestOutboxWithoutAnEpochFollowsAPortThatARestoreLoses` shows it.
