@@ -86,12 +86,11 @@ func IsOutboxUninitialized(directory string, shard entry.ShardName) (isUninitial
 		if err != nil {
 			return err
 		}
-		defer database.Close()
-		return database.View(func(tx *bbolt.Tx) error {
+		return errors.Join(database.View(func(tx *bbolt.Tx) error {
 			// bbolt writes the transaction IDs 0 and 1 when it creates a file.
 			isUninitialized = tx.ID() <= 1
 			return nil
-		})
+		}), database.Close())
 	})
 	return isUninitialized
 }
