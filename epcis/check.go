@@ -160,7 +160,7 @@ func (event members) checkList(name string, checkElement func(gjson.Result) erro
 
 var (
 	prefixedTypePattern = regexp.MustCompile(`^(?:epcis:|https://ref\.gs1\.org/epcis/)(?:Aggregation|Association)Event$`)
-	childListPattern    = regexp.MustCompile(`(?i)^child_?(?:epc|quantit)`)
+	childListPattern    = regexp.MustCompile(`(?i)^(?:child_?(?:epc|quantit)|(?:input|output)?quantityList$)`)
 )
 
 func (event members) checkPacking() (isPacking bool, _ error) {

@@ -8,9 +8,10 @@ func TestDeleteEmptiesParentOnlyIfItListsNoOtherObject(t *testing.T) {
 		`"childEPCs":["urn:a"]`: false, `"epcList":["urn:a"]`: false, `"epcList":["urn:a"],"childEPCs":[]`: false, `"quantityList":[{"epcClass":"urn:c"}]`: false,
 	} {
 		for _, eventType := range []string{"AggregationEvent", "AssociationEvent"} {
-			event := mapEventMembers(t, `"type":"`+eventType+`","action":"DELETE","parentID":"urn:parent",`+list)[0]
-			if facts, _ := ParseFacts([]byte(event.Key), event.Payload); facts.UnpacksAll != expected {
-				t.Errorf("%s: UnpacksAll = %t, expected %t", event.Payload, facts.UnpacksAll, expected)
+			// Writers refuse a quantityList here, but stored events have it.
+			payload := `{"eventTime":"2026-03-01T08:00:00Z","type":"` + eventType + `","action":"DELETE","parentID":"urn:parent",` + list + `}`
+			if facts, _ := ParseFacts([]byte("urn:parent"), []byte(payload)); facts.UnpacksAll != expected {
+				t.Errorf("%s: UnpacksAll = %t, expected %t", payload, facts.UnpacksAll, expected)
 			}
 		}
 	}

@@ -19,3 +19,10 @@ func TestFileWithADuplicateMemberIsRefused(t *testing.T) {
 		testutil.RequireCode(t, verifier.DecodeFile([]byte(forged), new(verifier.ProofFile)), entry.CodeInvalidProof)
 	}
 }
+
+func TestFileWithNullForAnEmptyListIsRefused(t *testing.T) {
+	vectors, _ := readVectors(t)
+	genuine := string(testutil.Must(json.Marshal(vectors.Proofs[0])))
+	altered := strings.Replace(genuine, `"tombstones":[]`, `"tombstones":null`, 1)
+	testutil.RequireCode(t, verifier.DecodeFile([]byte(altered), new(verifier.ProofFile)), entry.CodeInvalidProof)
+}

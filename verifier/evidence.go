@@ -168,20 +168,24 @@ func DecodeFile(data []byte, file any) error {
 	if err != nil || !reflect.DeepEqual(decodeGenericJSON(data), decodeGenericJSON(canonical)) {
 		return newProofError("file has an unknown or missing member, or a value that is not in canonical form")
 	}
-	return CheckUniqueMembers(data)
+	return checkValues(data, false)
 }
 
 // CheckUniqueMembers fails if an object in data, which is valid JSON, has two members whose names differ at
 // most in case. Parsers disagree on which of them counts.
-func CheckUniqueMembers(data []byte) error {
+func CheckUniqueMembers(data []byte) error { return checkValues(data, true) }
+
+func checkValues(data []byte, allowsNull bool) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	return checkNextValue(decoder)
+	return checkNextValue(decoder, allowsNull)
 }
 
-func checkNextValue(decoder *json.Decoder) error {
+func checkNextValue(decoder *json.Decoder, allowsNull bool) error {
 	opening, err := decoder.Token()
-	if _, isContainer := opening.(json.Delim); !isContainer {
+	if opening == nil && err == nil && !allowsNull {
+		return newProofError("a value is null; expected [] for an empty list")
+	} else if _, isContainer := opening.(json.Delim); !isContainer {
 		return err
 	}
 	for names := map[string]bool{}; decoder.More(); {
@@ -194,7 +198,7 @@ func checkNextValue(decoder *json.Decoder) error {
 			}
 			names[folded] = true
 		}
-		if err := checkNextValue(decoder); err != nil {
+		if err := checkNextValue(decoder, allowsNull); err != nil {
 			return err
 		}
 	}

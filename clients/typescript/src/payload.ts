@@ -27,11 +27,13 @@ const QUALIFIER_NAMES = new Map([
   ["8010", [["8011", "cpsn"]]],
 ]);
 const PREFIXED_TYPE_PATTERN = /^(?:epcis:|https:\/\/ref\.gs1\.org\/epcis\/)(?:Aggregation|Association)Event$/;
-const CHILD_LIST_PATTERN = /^child_?(?:epc|quantit)/i;
+const CHILD_LIST_PATTERN = /^(?:child_?(?:epc|quantit)|(?:input|output)?quantityList$)/i;
 /** Excludes the Unix epoch in any time zone, and all earlier default times. */
 const MIN_DECLARATION_YEAR = 1971;
 const TIME_PATTERN =
-  /^ *(\d{4})-?(\d\d)-?(\d\d)[T ]([01]\d|2[0-3]):?[0-5]\d(?::?(?:[0-5]\d|60)(?:[.,]\d+)?)? ?(?:Z|UTC|[+-](?:[01]\d|2[0-4])(?::?[0-5]\d)?) *$/i;
+  /^ *(\d{4})-?(\d\d)-?(\d\d)[T ]([01]\d|2[0-3]):?[0-5]\d(?::?(?:[0-5]\d|60)(?:[.,]\d+)?)? ?(?:Z|UTC|[+-](?:[01]\d|2[0-4])(?::?(?:[0-5]\d|60))?) *$/i;
+/** Matches the date of a time whose hour has one digit. The rules read such a time only if it is otherwise in RFC 3339. */
+const SHORT_HOUR_PATTERN = /^\d{4}-\d\d-\d\dT(?=\d:\d\d:[0-5]\d(?:[.,]\d+)?(?:Z|[+-]\d\d:\d\d)$)/i;
 
 /**
  * Returns why the custody rules would misread the key, or a member that decides a holder, a container or the end of a
@@ -111,8 +113,12 @@ function findListProblem(
   return Array.isArray(list) ? list.map(findProblem).find(isPresent) : describeMember(name, list, "an array");
 }
 
+function matchTime(text: string): string[] {
+  return TIME_PATTERN.exec(text.replace(SHORT_HOUR_PATTERN, "$&0")) ?? [];
+}
+
 function isEventTime(text: string): boolean {
-  const [, year, month, day] = TIME_PATTERN.exec(text) ?? [];
+  const [, year, month, day] = matchTime(text);
   // Date takes any day up to 31 for a later month's.
   return year !== undefined && new Date(`${year}-${month ?? ""}-${day ?? ""}`).getUTCDate() === Number(day);
 }
@@ -161,7 +167,7 @@ function findHandOverProblem(event: Members, role: string): string | undefined {
 }
 
 function isDeclarationTime(text: string): boolean {
-  return isEventTime(text) && Number(TIME_PATTERN.exec(text)?.[1]) >= MIN_DECLARATION_YEAR;
+  return isEventTime(text) && Number(matchTime(text)[1]) >= MIN_DECLARATION_YEAR;
 }
 
 function findPayloadProblem(logType: string, event: Members): string | undefined {
