@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -19,40 +21,50 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 	if err != nil {
 		return hold, true, err
 	}
+	releasedCutoffs, err := c.listReleasedCutoffs(ctx, bounds, cutoffs, hold)
+	if err != nil {
+		return hold, true, err
+	}
+	// Earlier records may be evicted, so the read starts at the first one that can change the result.
 	holdQuery := bounds[hold.Shard]
 	holdQuery.From = hold.Position
-	if len(cutoffs) == 0 && hasAllReleases {
-		return hold, true, nil
-	} else if len(cutoffs) == 0 {
-		if found, err := c.hasEntriesOfOtherSpellings(ctx, holdQuery, hold); err != nil || !found {
+	var firstPosition uint64
+	if !hasAllReleases {
+		if firstPosition, err = c.findOtherSpellingPosition(ctx, holdQuery, hold); err != nil {
 			return hold, true, err
 		}
+	}
+	if len(releasedCutoffs) != 0 {
+		lastReleased := hold.Position
+		for _, cutoff := range releasedCutoffs {
+			if cutoff.timestamp == math.MaxInt64 {
+				lastReleased = max(lastReleased, cutoff.position)
+			}
+		}
+		firstPosition = min(cmp.Or(firstPosition, math.MaxUint64), lastReleased+1)
+	}
+	if holdQuery.From = firstPosition; firstPosition == 0 {
+		return hold, true, nil
+	} else if holdQuery.To != 0 && firstPosition > holdQuery.To {
+		return hold, false, nil
 	}
 	shardID, err := c.GetShardID(ctx, hold.Shard)
 	if err != nil {
 		return hold, true, err
 	}
-	queries := map[entry.ShardName]Query{}
-	for shard := range cutoffs {
-		queries[shard] = bounds[shard]
-	}
-	queries[hold.Shard] = holdQuery
 	// openings are the entries that opened the hold since its shard's last release.
 	keyHash, openings := entry.HashKey(shardID, []byte(hold.Key)), []rules.Hold{hold}
-	releasedCutoffs := map[entry.ShardName]portCutoff{}
-	for event, err := range c.ReadMergedHistory(ctx, queries, hold.Key) {
+	for event, err := range c.ReadMergedHistory(ctx, map[entry.ShardName]Query{hold.Shard: holdQuery}, hold.Key) {
 		if err != nil {
 			return hold, true, err
 		}
 		content := &event.Entry.Events[event.Index]
 		name, change := rules.ParseHoldType(content.Type)
 		switch {
-		case name != hold.Name, event.Shard == hold.Shard && event.Position < hold.Position:
-		case change == rules.HoldReleased && event.Shard == hold.Shard:
-			openings = nil
+		case name != hold.Name:
 		case change == rules.HoldReleased:
-			releasedCutoffs[event.Shard] = cutoffs[event.Shard]
-		case change == rules.HoldOpened && event.Shard == hold.Shard && content.KeyHash == keyHash:
+			openings = nil
+		case change == rules.HoldOpened && content.KeyHash == keyHash:
 			opening := hold
 			opening.Position, opening.Time = event.Position, time.UnixMicro(event.Timestamp).UTC()
 			opening.Grant, opening.Subject, opening.Issuers = event.Entry.Grant, event.Subject, event.Issuers
@@ -68,18 +80,38 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 	return openings[0], true, nil
 }
 
-// hasEntriesOfOtherSpellings searches hold.Shard within the bounds of query. It reads no record, since those may be evicted.
-func (c *Client) hasEntriesOfOtherSpellings(ctx context.Context, query Query, hold rules.Hold) (bool, error) {
+// listReleasedCutoffs returns those of cutoffs whose port has a release of hold within bounds.
+func (c *Client) listReleasedCutoffs(ctx context.Context, bounds map[entry.ShardName]Query, cutoffs map[entry.ShardName]portCutoff, hold rules.Hold) ([]portCutoff, error) {
+	var released []portCutoff
+	for port, cutoff := range cutoffs {
+		for event, err := range c.ReadMergedHistory(ctx, map[entry.ShardName]Query{port: bounds[port]}, hold.Key) {
+			if err != nil {
+				return nil, err
+			}
+			if name, change := rules.ParseHoldType(event.Entry.Events[event.Index].Type); name == hold.Name && change == rules.HoldReleased {
+				released = append(released, cutoff)
+				break
+			}
+		}
+	}
+	return released, nil
+}
+
+// findOtherSpellingPosition returns the first position of another spelling in hold.Shard within the bounds of query, or 0.
+// It reads no record, since those may be evicted.
+func (c *Client) findOtherSpellingPosition(ctx context.Context, query Query, hold rules.Hold) (uint64, error) {
 	for _, spelling := range epcis.ListSpellings(hold.Key)[1:] {
 		query.Keys = append(query.Keys, []byte(spelling))
 	}
 	if len(query.Keys) == 0 {
-		return false, nil
+		return 0, nil
 	}
 	for list, err := range c.FindPositions(ctx, hold.Shard, query) {
-		if err != nil || len(list.Positions) != 0 {
-			return err == nil, err
+		if err != nil {
+			return 0, err
+		} else if len(list.Positions) != 0 {
+			return list.Positions[0], nil
 		}
 	}
-	return false, nil
+	return 0, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -68,7 +67,14 @@ func TestHoldFromBeforeAPortsOpeningResolvesWhileTheStoreIsDown(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{
 		Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
-	hold := custody.Hold{Shard: "nl", Key: "box", Position: cluster.AppendVerbatim("nl", entry.NewEvent("customs_hold", []byte("box"), nil))}
+	appendEvent := func(shard entry.ShardName, eventType, key string) uint64 {
+		return cluster.AppendVerbatim(shard, entry.NewEvent(eventType, []byte(key), nil))
+	}
+	var holds []custody.Hold
+	for _, key := range []string{"open", "released", "reopened"} {
+		holds = append(holds, custody.Hold{Shard: "nl", Key: key, Position: appendEvent("nl", "customs_hold", key)})
+		appendEvent("nl", "gate_in", key)
+	}
 	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	cluster.MustRun("", "compact", "nl")
@@ -80,14 +86,17 @@ func TestHoldFromBeforeAPortsOpeningResolvesWhileTheStoreIsDown(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
 	cluster.MustStart(cluster.Nodes[0])
 
-	const expectedFailure = "cannot read the old records"
-	var err error
-	// A call that ends before the node has answered has another error.
-	harness.WaitUntil(t, "ResolveHold has the node's answer", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		_, _, err = custody.ResolveHold(ctx, cluster.Client, map[entry.ShardName]client.Query{"nl": {}, "nl/ams": {}}, hold)
-		return err == nil || strings.Contains(err.Error(), expectedFailure)
-	})
-	testutil.ExpectFailure(t, expectedFailure, err)
+	appendEvent("nl/ams", "gate_in", "open")
+	appendEvent("nl/ams", "customs_release", "released")
+	appendEvent("nl/ams", "customs_release", "reopened")
+	expectedPositions := map[string]uint64{"open": holds[0].Position}
+	for _, hold := range holds {
+		if hold.Key == "reopened" {
+			expectedPositions[hold.Key] = appendEvent("nl", "customs_hold", hold.Key)
+		}
+		resolved, isOpen, err := custody.ResolveHold(t.Context(), cluster.Client, map[entry.ShardName]client.Query{"nl": {}, "nl/ams": {}}, hold)
+		if expected := expectedPositions[hold.Key]; err != nil || isOpen != (expected != 0) || isOpen && resolved.Position != expected {
+			t.Errorf("ResolveHold of %s = position %d, %t, %v; expected position %d, or 0 if released", hold.Key, resolved.Position, isOpen, err, expected)
+		}
+	}
 }
