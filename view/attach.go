@@ -119,22 +119,7 @@ func (s *shardView) retainSavedState(minPosition uint64) {
 // attachRows moves an empty table to the last commit of its store's file, and resumes that commit's background work.
 func (t *table) attachRows(ctx context.Context, commit commitMetadata) error {
 	var pending []entry.KeyHash
-	err := t.store.AttachRows(ctx, func(rows []snapshot.Row) {
-		t.indexMutex.Lock()
-		defer t.indexMutex.Unlock()
-		var absent snapshot.Row
-		for index := range rows {
-			row := &rows[index]
-			if row.NeedsRebuild {
-				pending = append(pending, row.KeyHash)
-			}
-			if row.IsStub() && t.definition.GetRetention != nil && !rowstore.IsUnchangedStub(row) {
-				t.changedStubs[row.KeyHash] = true
-			} else if t.index != nil {
-				t.notifyIndex(&absent, row)
-			}
-		}
-	})
+	err := t.store.AttachRows(ctx, func(rows []snapshot.Row) { pending = append(pending, t.indexOwnRows(rows)...) })
 	if err != nil {
 		return err
 	}
@@ -144,6 +129,31 @@ func (t *table) attachRows(ctx context.Context, commit commitMetadata) error {
 	if t.commitPosition(commit.tablePosition, commit.expiredThrough); commit.expiredThrough != 0 {
 		t.expireRows(commit.expiredThrough)
 	}
+	t.resumeRebuilds(ctx, pending)
+	return nil
+}
+
+// indexOwnRows adds rows that an earlier start has kept to the index, and returns the pending ones. It is safe for concurrent use.
+func (t *table) indexOwnRows(rows []snapshot.Row) (pending []entry.KeyHash) {
+	t.indexMutex.Lock()
+	defer t.indexMutex.Unlock()
+	var absent snapshot.Row
+	for index := range rows {
+		row := &rows[index]
+		if row.NeedsRebuild {
+			pending = append(pending, row.KeyHash)
+		}
+		if row.IsStub() && t.definition.GetRetention != nil && !rowstore.IsUnchangedStub(row) {
+			t.changedStubs[row.KeyHash] = true
+		} else if t.index != nil {
+			t.notifyIndex(&absent, row)
+		}
+	}
+	return pending
+}
+
+// resumeRebuilds starts the rebuilds of the results of indexOwnRows, and commits.
+func (t *table) resumeRebuilds(ctx context.Context, pending []entry.KeyHash) {
 	for _, keyHash := range pending {
 		var row snapshot.Row
 		if t.store.GetRow(keyHash, &row) {
@@ -154,5 +164,4 @@ func (t *table) attachRows(ctx context.Context, commit commitMetadata) error {
 		}
 	}
 	t.commitRows()
-	return nil
 }

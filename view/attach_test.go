@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
@@ -224,25 +225,59 @@ func TestAttachedPendingRowStallsNoCheckpoint(t *testing.T) {
 }
 
 func TestCloseKeepsTheSharedRowsIfItCannotSaveThem(t *testing.T) {
-	for _, hasSharedMemory := range []bool{true, false} {
-		testutil.RunBubble(t, func(t *testing.T) {
-			f, options := newFixture(t), newPrivateOptions(t)
-			if hasSharedMemory {
-				options = newSharedOptions(t)
-			}
-			erased := f.admin.AppendEvent("plain", "k", "a")
-			v := f.openView(unreachableHistorySource{f.Source}, options)
-			v.getAtHead("k")
-			position := f.admin.EraseEvent("k", erased, 0)
-			v.getAtHead("other")
-			testutil.RequireNoError(t, v.Close())
-			options.MaxReplayLength = 1
-			if hasSharedMemory {
-				f.requireStart(f.Source, options, position)
-				return
-			}
-			_, err := f.openView(f.Source, options).Get(t.Context(), testShard, []byte("other"), position)
-			testutil.ExpectFailure(t, "no usable snapshot", err)
+	testutil.RunBubble(t, func(t *testing.T) {
+		f, options := newFixture(t), newSharedOptions(t)
+		erased := f.admin.AppendEvent("plain", "k", "a")
+		v := f.openView(unreachableHistorySource{f.Source}, options)
+		v.getAtHead("k")
+		position := f.admin.EraseEvent("k", erased, 0)
+		v.getAtHead("other")
+		// No directory can be created below a file.
+		shard := v.shards.Load().byName[testShard]
+		*shard.savedState = *savedstate.New(filepath.Join(os.DevNull, "state"), nil)
+		testutil.RequireNoError(t, v.Close())
+		options.MaxReplayLength = 1
+		f.requireStart(f.Source, options, position)
+	})
+}
+
+func TestPendingRowIsSavedWithoutItsContent(t *testing.T) {
+	for name, stopView := range map[string]func(*testView, *testing.T){
+		"closed": func(v *testView, t *testing.T) { testutil.RequireNoError(t, v.Close()) },
+		"killed": func(v *testView, t *testing.T) { time.Sleep(maxSavePause); v.killProcess(t) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			testutil.RunBubble(t, func(t *testing.T) {
+				f, _ := newStubFixture(t)
+				options, source := newPrivateOptions(t), unreachableHistorySource{f.Source}
+				options.MinAttestationCount = 3
+				erased := f.admin.AppendEvent("scanned", "pending", "marker")
+				f.admin.AppendEvent("scanned", "pending", "kept")
+				v := f.openView(source, options)
+				v.getAtHead("pending")
+				f.admin.EraseEvent("pending", erased, 0)
+				options.MaxReplayLength = 1
+				// The second start saves a stub that has had an event.
+				for range 2 {
+					v.getAtHead("other")
+					stopView(v, t)
+					for _, path := range testutil.Must(filepath.Glob(filepath.Join(options.CacheDirectory, "*", "*.state", "*"))) {
+						if bytes.Contains(testutil.Must(os.ReadFile(path)), []byte("marker")) {
+							t.Errorf("%s has erased content", path)
+						}
+					}
+					v = f.openView(source, options)
+					v.getAtHead("other")
+					_, err := v.Get(t.Context(), testShard, []byte("pending"), 0)
+					testutil.RequireCode(t, err, entry.CodeNotReady)
+					f.admin.AppendEvent("scanned", "pending", "later")
+				}
+				position := v.getAtHead("other").Position
+				stopView(v, t)
+				stopView(f.requireStart(f.Source, options, position), t)
+				// The rebuilt row has replaced the stub.
+				f.requireStart(source, options, position)
+			})
 		})
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -49,6 +51,8 @@ type ownRows struct {
 	// file is nil for the saved state, and once the table has taken it. commit is its last one.
 	file   *rowfile.File
 	commit commitMetadata
+	// savedStubs are the pending rows that the table has loaded from the saved state.
+	savedStubs []entry.KeyHash
 }
 
 func (o *ownRows) closeFile() {
@@ -188,17 +192,29 @@ func (s *shardView) loadOwnRows(ctx context.Context, start *startState, own *own
 	if err := loadRows(ctx, own); err != nil {
 		return stateRefusal{err}
 	}
-	start.saved, start.offer, start.streamOptions = own.header, own.offer, own.streamOptions
+	start.saved, start.savedStubs, start.offer, start.streamOptions = own.header, own.savedStubs, own.offer, own.streamOptions
 	// This start does not see the tombstones since the cached chunks' checkpoint.
 	return s.cache.retainChunks(nil)
 }
 
 func (s *shardView) loadSavedRows(ctx context.Context, own *ownRows) error {
 	s.createRowFile(s.rowLocation)
-	if err := s.savedState.LoadRows(ctx, s.table.loadRows); err != nil {
+	var mutex sync.Mutex
+	err := s.savedState.LoadRows(ctx, func(rows []snapshot.Row, pages []uint32) error {
+		if err := s.table.storeLoadedRows(rows, pages); err != nil {
+			return err
+		}
+		pending := s.table.indexOwnRows(rows)
+		mutex.Lock()
+		defer mutex.Unlock()
+		own.savedStubs = append(own.savedStubs, pending...)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	s.table.commitPosition(own.header.getPosition(), own.header.ExpiredThrough)
+	s.table.resumeRebuilds(ctx, own.savedStubs)
 	s.savedPosition.Store(own.header.Position)
 	s.logger.Info("saved state loaded", "position", own.header.Position, "row_count", s.table.store.GetUsage().RowCount)
 	return nil

@@ -98,6 +98,9 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 	}
 	saver.budget = newSaveBudget(s.view.options.SaveBytesPerSecond)
 	s.table.changes = &saver.log
+	for _, keyHash := range start.savedStubs {
+		saver.log.addKey(keyHash)
+	}
 	saver.shareHeader()
 	saver.headerWrite.Wait()
 	saver.startSaves()
@@ -250,6 +253,7 @@ func (a *stateSaver) waitForChanges(minDelay time.Duration) {
 // saveRound is what a save has taken from the table at one time.
 type saveRound struct {
 	changeSet
+	// isExact is also set while rows are pending, since those are saved as stubs.
 	isExact bool
 	// swept is set instead of a round while the store has expired rows, whose erasure no save could follow.
 	swept <-chan struct{}
@@ -316,7 +320,7 @@ func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
 	if round.swept = table.sweep.done; round.swept != nil {
 		return round
 	}
-	if round.isExact = table.isServing && table.isExact(); round.isExact && !a.lacksRows && a.log.changeCount <= maxFinalCount && a.updateHeader() {
+	if round.isExact = table.isServing && table.stubs.isEmpty(); round.isExact && !a.lacksRows && a.log.changeCount <= maxFinalCount && a.updateHeader() {
 		round.header = new(a.header)
 		for keyHashes := range slices.Chunk(removeRepeatedKeys(slices.Concat(a.log.blocks...)), rowstore.MaxPrefetchCount) {
 			table.store.VisitRows(keyHashes, a.bufferRow)
@@ -329,6 +333,10 @@ func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
 }
 
 func (a *stateSaver) bufferRow(keyHash entry.KeyHash, row *snapshot.Row, page uint32) {
+	if row != nil && row.NeedsRebuild && !row.IsStub() {
+		// The row still has erased content.
+		rowstore.ConvertToStub(row)
+	}
 	versions := &a.buffered[a.store.GetBucketIndex(int(keyHash[0]))]
 	*versions = versions.AppendRow(keyHash, row, page)
 }

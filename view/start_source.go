@@ -15,6 +15,8 @@ import (
 type startState struct {
 	// saved is nil unless the rows are the view's own: attached, or else its saved state.
 	saved *savedHeader
+	// savedStubs are the pending rows of the saved state. Their rebuilds may end before a saver logs changes.
+	savedStubs []entry.KeyHash
 	// offer is the snapshot that the rows derive from, or nil.
 	offer *snapshotOffer
 	// streamOptions is where the log continues.

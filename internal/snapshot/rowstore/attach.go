@@ -61,7 +61,7 @@ func (s *Store) AttachRows(ctx context.Context, visit func([]snapshot.Row)) erro
 			for index, l := range locations {
 				r := s.getRecord(l)
 				if r.decodeRow(&rows[index]); r.isEncrypted() {
-					convertToStub(&rows[index])
+					ConvertToStub(&rows[index])
 					stubs = append(stubs, rows[index])
 				}
 			}

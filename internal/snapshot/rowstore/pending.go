@@ -31,10 +31,10 @@ func (r record) isEncrypted() bool {
 	return r[flagsOffset]&needsRebuildFlag != 0 && littleEndian.Uint16(r[keySizeOffset:]) != stubKeySize
 }
 
-// convertToStub keeps only the permanent fields of row. Its ErasedBy is no position, and lets IsUnchangedStub recognize it.
-func convertToStub(row *snapshot.Row) {
+// ConvertToStub keeps only the permanent fields of row. Its ErasedBy is no position, and lets IsUnchangedStub recognize it.
+func ConvertToStub(row *snapshot.Row) {
 	row.ErasedBy, row.Salt, row.SkippedCount, row.Key, row.State = ^row.LastPosition, [16]byte{}, 0, nil, nil
 }
 
-// IsUnchangedStub reports whether AttachRows has made row a stub, and no entry has changed it since. Its Expiry is then exact.
+// IsUnchangedStub reports whether ConvertToStub has made row a stub, and no entry has changed it since. Its Expiry is then exact.
 func IsUnchangedStub(row *snapshot.Row) bool { return row.ErasedBy == ^row.LastPosition }

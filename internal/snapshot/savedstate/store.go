@@ -27,6 +27,8 @@ const (
 	maxBucketBytes    = 4 << 20
 
 	manifestName = "manifest"
+	// manifestKeyName authenticates a manifest whose rows may be stubs, which earlier releases would misread. Theirs use manifestName.
+	manifestKeyName = "manifest/v4"
 	// keyContext carries the format's version.
 	keyContext = "chainlog/v3/saved-state/"
 	// maxManifestBytes bounds what is read before its authentication.
@@ -109,18 +111,23 @@ func (s *Store) Open() (header []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	authenticator, err := s.newAuthenticator(manifestName)
-	if err != nil {
+	if err := s.authenticateManifest(data); err != nil {
 		return nil, err
-	}
-	if !isAuthentic(authenticator, data) {
-		return nil, ErrUnauthentic
 	}
 	headerOffset, err := binary.Decode(data, binary.BigEndian, &s.manifest)
 	if err != nil {
 		return nil, err
 	}
 	return data[headerOffset : len(data)-tagSize], s.removeUnlistedFiles()
+}
+
+func (s *Store) authenticateManifest(data []byte) error {
+	for _, keyName := range []string{manifestKeyName, manifestName} {
+		if authenticator, err := s.newAuthenticator(keyName); err != nil || isAuthentic(authenticator, data) {
+			return err
+		}
+	}
+	return ErrUnauthentic
 }
 
 // isAuthentic reports whether data ends with the tag of its other bytes.
@@ -138,7 +145,7 @@ func appendTag(authenticator cipher.AEAD, data []byte) []byte {
 
 // Commit makes the rows so far, with header, the state that Open selects. It deletes the files that Compact has replaced.
 func (s *Store) Commit(header []byte) error {
-	authenticator, err := s.newAuthenticator(manifestName)
+	authenticator, err := s.newAuthenticator(manifestKeyName)
 	if err != nil {
 		return err
 	}

@@ -140,3 +140,16 @@ func TestKillDuringAnyWriteLeavesACommitWhoseCompactionRemovesOutdatedVersions(t
 	saveRows(strings.Repeat("k", minWasteBytes+1024))
 	testutil.RequireNoError(t, store.Compact(nil))
 }
+
+func TestManifestOfAnEarlierReleaseOpensAndANewOneIsRefusedByIt(t *testing.T) {
+	store := New(t.TempDir(), []byte("secret"))
+	appendState(t, store, 1, "kept")
+	testutil.RequireNoError(t, store.Commit(nil))
+	path, earlier := filepath.Join(store.directory, manifestName), testutil.Must(store.newAuthenticator(manifestName))
+	data := testutil.Must(os.ReadFile(path))
+	if isAuthentic(earlier, data) {
+		t.Error("an earlier release accepts a manifest whose rows may be stubs")
+	}
+	testutil.RequireNoError(t, os.WriteFile(path, appendTag(earlier, data[:len(data)-tagSize]), 0o600))
+	requireStates(t, store, map[byte]string{1: "kept"})
+}

@@ -14,10 +14,10 @@ const deletionSize = lengthSize + len(entry.KeyHash{})
 // Versions is a sequence of encoded rows and deletions.
 type Versions []byte
 
-// version is its own length, a key hash, and the other fields of the row unless it is a deletion.
+// version is its own length, a key hash, and the other fields of the row unless it is a deletion. Only a stub has ErasedBy.
 type version []byte
 
-// AppendRow adds the row of keyHash, which is no stub, or its deletion if row is nil.
+// AppendRow adds the row of keyHash, or its deletion if row is nil. A stub is loaded with NeedsRebuild.
 func (v Versions) AppendRow(keyHash entry.KeyHash, row *snapshot.Row, page uint32) Versions {
 	start := len(v)
 	v = append(binary.BigEndian.AppendUint32(v, 0), keyHash[:]...)
@@ -27,6 +27,9 @@ func (v Versions) AppendRow(keyHash entry.KeyHash, row *snapshot.Row, page uint3
 		}
 		v = append(append(v, row.HistoryHash[:]...), row.Salt[:]...)
 		v = codec.AppendBytes(codec.AppendBytes(v, row.Key), row.State)
+		if row.IsStub() {
+			v = binary.AppendUvarint(v, row.ErasedBy)
+		}
 	}
 	binary.BigEndian.PutUint32(v[start:], uint32(len(v)-start))
 	return v
@@ -60,5 +63,8 @@ func (v version) decodeRow(row *snapshot.Row) (page uint32) {
 	reader.ReadInto(row.HistoryHash[:])
 	reader.ReadInto(row.Salt[:])
 	row.Key, row.State = reader.ReadBytes(), reader.ReadBytes()
+	if reader.HasMore() {
+		row.ErasedBy, row.NeedsRebuild = reader.ReadUvarint(), true
+	}
 	return page
 }
