@@ -307,6 +307,9 @@ func (c *Consumer) CanReadAt(key entry.PublicKey, timestamp int64) bool {
 // from. It is empty while there is no connection.
 func (c *Consumer) GetSource() string { return c.subscriber.GetSource() }
 
+// GetLastFailure returns the most telling error of a source since the last verified page, or nil. The Consumer retries it.
+func (c *Consumer) GetLastFailure() *entry.Error { return c.subscriber.GetLastFailure() }
+
 // GetProgressCount returns a number that grows while new records arrive, before Next can return them.
 // After a timeout of Next, it tells a slow link from a stalled one.
 func (c *Consumer) GetProgressCount() uint64 { return c.subscriber.GetProgressCount() }

@@ -51,6 +51,7 @@ func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *
 // rebuildExpiringStubs replaces each of changedStubs that a checkpoint with the given timestamp may
 // remove by the row that a replay of the log would have. Definition.GetRetention needs its state.
 func (t *table) rebuildExpiringStubs(ctx context.Context, timestamp int64) error {
+	defer t.tailFailure.Store(nil)
 	var rebuilds []*rowRebuild
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRebuilds)
@@ -60,6 +61,7 @@ func (t *table) rebuildExpiringStubs(ctx context.Context, timestamp int64) error
 			delete(t.changedStubs, keyHash)
 		} else if t.definition.isPastDeadline(&row, timestamp) && !t.definition.hasPin(&row) {
 			rebuild := t.newRowRebuild(row, &t.stubs)
+			rebuild.onUnavailable = func(err error) { t.tailFailure.Store(entry.AsError(err)) }
 			rebuilds = append(rebuilds, rebuild)
 			group.Go(func() error { return rebuild.fetchAndReduce(ctx) })
 		}

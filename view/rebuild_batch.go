@@ -98,6 +98,12 @@ func takeRows(queue *[]*pendingRow) (rows []*pendingRow) {
 // reduceBatch runs the steps of rows, and returns those that have succeeded.
 func (t *table) reduceBatch(ctx context.Context, rows []*pendingRow) (isReduced map[*pendingRow]bool) {
 	if pending := rows[0]; len(rows) == 1 {
+		var failure *entry.Error
+		pending.step.onUnavailable = func(err error) {
+			failure = entry.AsError(err)
+			t.rebuildFailure.Store(failure)
+		}
+		defer func() { t.rebuildFailure.CompareAndSwap(failure, nil) }()
 		// The source has retried already. An error that lasts, such as a revocation, also ends the stream.
 		for backoff := viewsource.NewBackoff(); pending.ctx.Err() == nil && pending.step.fetchAndReduce(pending.ctx) != nil; {
 			wait.Sleep(pending.ctx, backoff.GetNextDelay(nil))

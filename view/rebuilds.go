@@ -239,5 +239,6 @@ func (s *shardView) waitForRebuild(ctx context.Context, rebuilt <-chan struct{},
 	}
 	s.refusedReadCount.Add(1)
 	return &RefusalError{Shard: s.name, MinPosition: minPosition, cause: entry.Errorf(entry.CodeNotReady,
-		"the read depends on a key that the view of shard %s is reducing again after an erasure, or removing after its expiry; retry, or ask another view", s.name)}
+		"the read depends on a key that the view of shard %s is reducing again after an erasure, or removing after its expiry%s; retry, or ask another view",
+		s.name, formatCause(describeHistoryFailure(s.table.rebuildFailure.Load())))}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 // Phase is what a view is doing in one shard.
@@ -28,7 +29,7 @@ const maxReportedRefusals = 16
 // Progress is the state of a view's start in one shard.
 type Progress struct {
 	Phase Phase `json:"phase"`
-	// Reason explains PhaseWaiting, PhaseStale and PhaseStopped, and a delay in PhaseStarting.
+	// Reason explains PhaseWaiting, PhaseStale and PhaseStopped, and a delay in PhaseStarting or PhaseReplaying.
 	Reason string `json:"reason,omitempty"`
 	// FailureCode is the code of the error that caused PhaseStopped, if any.
 	FailureCode entry.Code `json:"failure_code,omitempty"`
@@ -67,9 +68,9 @@ func (p Progress) Describe() string {
 	case p.Phase == PhaseRestoring:
 		return fmt.Sprintf("restoring the snapshot at position %d (%d of %d chunks)", p.RestoredFrom, p.LoadedChunkCount, p.ChunkCount)
 	case p.Phase == PhaseReplaying && p.AppliedPosition < p.StartPosition:
-		return fmt.Sprintf("replaying (position %d of %d)", p.AppliedPosition, p.StartPosition)
+		return fmt.Sprintf("replaying (position %d of %d)%s", p.AppliedPosition, p.StartPosition, formatCause(p.Reason))
 	case p.Phase == PhaseReplaying:
-		return fmt.Sprintf("replaying (position %d) up to the tombstone of an erased event", p.AppliedPosition)
+		return fmt.Sprintf("replaying (position %d) up to the tombstone of an erased event%s", p.AppliedPosition, formatCause(p.Reason))
 	case p.Reason != "":
 		return fmt.Sprintf("%s (%s)", p.Phase, p.Reason)
 	}
@@ -122,8 +123,37 @@ func (s *shardView) getProgress() Progress {
 	progress.AppliedPosition, progress.RefusedSnapshots = s.appliedPosition.Load(), slices.Clone(progress.RefusedSnapshots)
 	if progress.Phase == PhaseReplaying && s.watermark.getPosition() != 0 {
 		progress.Phase = PhaseServing
+	} else if progress.Phase == PhaseReplaying {
+		progress.Reason = s.describeTailFailure()
 	}
 	return progress
+}
+
+// describeTailFailure returns the error that keeps the table from applying the next record, or "".
+func (s *shardView) describeTailFailure() string {
+	if failure := s.table.tailFailure.Load(); failure != nil {
+		return describeHistoryFailure(failure)
+	} else if cluster, isCluster := s.source.(*viewsource.Cluster); isCluster {
+		if failure := cluster.GetStreamFailure(); failure != nil {
+			return "the last read of the log failed: " + failure.Message
+		}
+	}
+	return ""
+}
+
+func describeHistoryFailure(failure *entry.Error) string {
+	if failure == nil {
+		return ""
+	}
+	return "the history of a row with an erased event is unavailable: " + failure.Message
+}
+
+// formatCause returns cause as a suffix of a message.
+func formatCause(cause string) string {
+	if cause == "" {
+		return ""
+	}
+	return " (" + cause + ")"
 }
 
 func (s *shardView) updateProgress(update func(*Progress)) {

@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +82,23 @@ func TestViewStartsWhileTheHistoryOfAStubThatMayHaveExpiredIsUnavailable(t *test
 			close(source.unblocked)
 			restored.requireState(expected)
 			testutil.ExpectFailure(t, "is replaying (position", err)
+		})
+	}
+}
+
+func TestReadThatWaitsForAHistoryNamesItsFailure(t *testing.T) {
+	for key, elapsed := range map[string]time.Duration{"k": 0, "other": 2 * day} {
+		testutil.RunBubble(t, func(t *testing.T) {
+			f, eraseEvent := newStubFixture(t)
+			eraseEvent()
+			f.admin.AppendEvent("scanned", "k", "")
+			f.Log.AdvanceClock(elapsed)
+			position := f.Log.AppendCheckpoint()
+			f.Publish()
+			_, err := f.openView(unavailableHistorySource{f.Source}, Options{}).Get(t.Context(), testShard, []byte(key), position)
+			if testutil.RequireCode(t, err, entry.CodeNotReady); !strings.Contains(err.Error(), "the history of a row with an erased event is unavailable") {
+				t.Errorf("err = %v, expected the failure of the history", err)
+			}
 		})
 	}
 }

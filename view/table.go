@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -66,6 +67,8 @@ type table struct {
 	changedStubs map[entry.KeyHash]bool
 	// rejectedTombstones has the positions of the rejected entries that stubs have cited. A reset keeps them.
 	rejectedTombstones sync.Map
+	// tailFailure is why the history that a checkpoint waits for is unavailable, and rebuildFailure why that of a pending row is.
+	tailFailure, rebuildFailure atomic.Pointer[entry.Error]
 }
 
 // resetRows returns the table to position 0.

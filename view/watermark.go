@@ -114,7 +114,8 @@ func (s *shardView) newRefusal(minPosition uint64) *RefusalError {
 	if refusal.Position == 0 {
 		refusal.cause = entry.Errorf(entry.CodeNotReady, "the view of shard %s is %s; retry, or ask another view", s.name, s.getProgress().Describe())
 	} else {
-		refusal.cause = entry.Errorf(entry.CodePositionNotReached, "the view of shard %s is at position %d and did not reach %d by the deadline; check the position, then retry or ask another view", s.name, refusal.Position, minPosition)
+		refusal.cause = entry.Errorf(entry.CodePositionNotReached, "the view of shard %s is at position %d and did not reach %d by the deadline%s; check the position, then retry or ask another view",
+			s.name, refusal.Position, minPosition, formatCause(s.describeTailFailure()))
 	}
 	return refusal
 }

@@ -42,6 +42,9 @@ type Cluster struct {
 	// lacksMajority is whether the last result of GetHeadPosition was unconfirmed, or a search has found no majority since.
 	lacksMajority atomic.Bool
 
+	// consumer is that of the latest stream.
+	consumer atomic.Pointer[client.Consumer]
+
 	tombstonesOnce sync.Once
 	tombstones     batch.Tombstones
 	grants         client.GrantCache
@@ -172,7 +175,16 @@ func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream
 	if err != nil {
 		return nil, err
 	}
+	c.consumer.Store(consumer)
 	return &clusterStream{Consumer: consumer, cluster: c}, nil
+}
+
+// GetStreamFailure returns the error that the latest stream is retrying, or nil.
+func (c *Cluster) GetStreamFailure() *entry.Error {
+	if consumer := c.consumer.Load(); consumer != nil {
+		return consumer.GetLastFailure()
+	}
+	return nil
 }
 
 type clusterStream struct {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,11 +55,15 @@ func TestViewWithAnEvictedKeptHeadStartsWhileTheStoreIsDown(t *testing.T) {
 
 	v := openView()
 	harness.WaitUntil(t, "the view has restored the snapshot", func() bool { return v.GetStatus()[0].StartPosition != 0 })
+	harness.WaitUntil(t, "the view serves or names the outage", func() bool {
+		status := v.GetStatus()[0]
+		return status.HasServed || strings.Contains(status.Reason, "is consistent with the known head")
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err := v.Get(ctx, "nl", []byte("key"), 0)
 	testutil.RequireNoError(t, v.Close())
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(options.CacheDirectory, "custody.heads")))
 	requireReady()
-	testutil.ExpectFailure(t, "is replaying (position", err)
+	testutil.ExpectFailure(t, "is consistent with the known head", err)
 }
