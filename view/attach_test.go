@@ -232,6 +232,7 @@ func TestCloseKeepsTheSharedRowsIfItCannotSaveThem(t *testing.T) {
 		v.getAtHead("k")
 		position := f.admin.EraseEvent("k", erased, 0)
 		v.getAtHead("other")
+		synctest.Wait()
 		// No directory can be created below a file.
 		shard := v.shards.Load().byName[testShard]
 		*shard.savedState = *savedstate.New(filepath.Join(os.DevNull, "state"), nil)
