@@ -14,3 +14,9 @@
 
 **Still open.** A packing that is stored only under its child's key, against the custody rules, stays in force (`TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas`). No index leads from a parent to it.
 Deleting the last resort would end that, and make every busy key unerasable. A target that erases a whole key up to a position would fix both, and is a new format.
+
+**Tried: no last resort.** `TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas` then passes, and three tests fail because a busy key stays refused: `TestErasureOfAKeyWithAnEventAfterEveryCheckEnds`,
+`TestKeyWithAnEventAfterEveryCheckBlocksNoOtherTarget` and `TestUnpackedKeyWithAnEventAfterEveryCheckIsErasedUnlessItIsHeld`. That keeps the content of every busy key, to correct a link that the rules do not allow, so it was undone.
+
+**Considered.** The container's history is the same with and without such a child, so only a scan of the whole log finds the link. Writers cannot refuse the packing, since the parent's copy may be in another entry.
+A tombstone could mark the end of the links with a target that covers no event, such as the genesis. No row matches that, so each `get` would read the history of any container with an erased event, and need a majority.

@@ -10,3 +10,7 @@
 the same reads, and a large event has its first payload in another entry. Once that payload is erased, no node has the fact. Appending the correction with an `eventID` repairs the row.
 
 **Test.** `TestStoredCorrectionOfOnlyTheTransactionsNamesTheHolder`, which is expected to fail.
+
+**No complete fix is possible.** Take two logs with an event, its declaration and a third delivery, which is a repeat in one log and a correction of only the transactions in the other. They differ only in the payload under the first key, and the holders differ.
+After that key's erasure each keeps a salted commitment, without the salt, so no node can tell them apart. Before it, a query could. But then erasing one shipment would change another's holder and links,
+while a view's caches and the check for holds assume that it changes neither. That partial fix is not built.

@@ -17,3 +17,10 @@
 
 **Still open.** The hold is reported, but lifted (`TestTombstoneIsRefusedForAConcurrentHoldAtTheFirstFeatureLevel`). At level 1 a replica of c66c6c6 would ignore a condition, and fork.
 Two shards have no common order, so the replicas that commit the tombstone cannot know of the hold. Only a lock on the key in every other shard could tell them, which is a new protocol.
+
+**Why no fix is possible across shards.** Cut shard A, which has the tombstone, off from shard B after the last check. A's messages are the same whether or not B then saves a hold. So either A commits in both runs, and lifts the hold;
+or A never commits such a tombstone, and no packed key of a split country can be erased; or B refuses the hold until it learns A's outcome, which is the lock. The last breaks the promise that a shard with a majority carries on, and for a customs hold.
+A lease only bounds that refusal by trusting clocks, and A cannot withdraw a tombstone that a majority has stored in time.
+
+**At feature level 1** a replica, and so the leader, may run c66c6c6, which saves the tombstone whatever the request says. A condition of the others would fork the shard. The condition of an append cannot stand in: it is on another entry,
+a hold can come between the two, and the eraser may lack `append`. The only safe answer is to refuse every erasure of a key, whose remedy `--remove-hold all` skips the check altogether. Once all replicas are upgraded, `upgrade finalize` is the fix.

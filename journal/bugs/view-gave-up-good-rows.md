@@ -17,8 +17,9 @@
 The first five came from one choice that three functions made, each after the previous had deleted something. `startChoice.chooseSource` now makes it alone, and changes no rows.
 An error that ends a start deletes the rows only if it refutes them; before, any error but an outage did.
 
-**Open.** A view without shared memory that stops during a rebuild has no rows: the tombstone has deleted its saved state, and a save needs exact rows. The second half of `TestCloseKeepsTheSharedRowsIfItCannotSaveThem` shows it.
-The kept head can still [need the object store](../old-cache-directory-needs-the-object-store.md).
+A view without shared memory now [keeps its rows during a rebuild](view-without-shared-memory-lost-its-rows.md) too.
+
+**Open.** The kept head can still [need the object store](../old-cache-directory-needs-the-object-store.md).
 
 **Cost.** `Close` of a large view takes as long as writing its unsaved rows. During a replacement, shared memory holds both sets of rows, and the earlier set keeps its erased content until the view serves.
 If the tmpfs lacks that room, the process continues in private memory. Without a majority, a start waits one timeout for its grants.
