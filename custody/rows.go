@@ -16,7 +16,11 @@ func listAliases(reader *view.Reader, shard entry.ShardName, key string) (aliase
 	if !epcis.HasUnlistedSpellings(key) {
 		return slices.DeleteFunc(epcis.ListSpellings(key)[1:], func(alias string) bool { return len(reader.Get(shard, []byte(alias)).Key) == 0 })
 	}
-	for hash := range reader.GetKeyIndex(shard).(*index).ListKeyHashes(aliasPrefix + key) {
+	getIndex := reader.GetPartialIndex
+	if reader.MayHaveUnlistedSpellings(shard) {
+		getIndex = reader.GetKeyIndex
+	}
+	for hash := range getIndex(shard).(*index).ListKeyHashes(aliasPrefix + key) {
 		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))
 	}
 	slices.Sort(aliases)

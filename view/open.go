@@ -93,7 +93,11 @@ func newClusterView(ctx context.Context, c *client.Client, definition Definition
 
 func newClusterSource(ctx context.Context, c *client.Client, name entry.ShardName, options Options) (*viewsource.Cluster, error) {
 	shardID, err := c.GetShardID(ctx, name)
-	return &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID, Relays: options.Relays}, err
+	if err != nil {
+		return nil, err
+	}
+	mayHaveSpellings, err := c.MayHaveUnlistedSpellings(ctx, name)
+	return &viewsource.Cluster{Client: c, Shard: name, ShardID: shardID, HasCanonicalKeys: !mayHaveSpellings, Relays: options.Relays}, err
 }
 
 // attachCluster connects the shard's source to its logger, relay and head file. After an error it has no effect.

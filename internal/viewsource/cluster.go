@@ -22,6 +22,8 @@ type Cluster struct {
 	Client  *client.Client
 	Shard   entry.ShardName
 	ShardID entry.Hash
+	// HasCanonicalKeys is set if the shard has never existed at entry.FeatureLevelInitial.
+	HasCanonicalKeys bool
 	// HeadFile and Relays are those of client.ConsumerOptions.
 	HeadFile string
 	Relays   []string
@@ -52,6 +54,9 @@ type Cluster struct {
 
 // GetShardID implements Source.
 func (c *Cluster) GetShardID() entry.Hash { return c.ShardID }
+
+// MayHaveUnlistedSpellings implements Source.
+func (c *Cluster) MayHaveUnlistedSpellings() bool { return !c.HasCanonicalKeys }
 
 // GetPublicKey implements Source.
 func (c *Cluster) GetPublicKey() entry.PublicKey { return c.Client.GetSigner().GetPublicKey() }

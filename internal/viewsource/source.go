@@ -19,6 +19,8 @@ import (
 type Source interface {
 	// GetShardID returns the shard's ID.
 	GetShardID() entry.Hash
+	// MayHaveUnlistedSpellings is client.Client.MayHaveUnlistedSpellings.
+	MayHaveUnlistedSpellings() bool
 	// GetHeadPosition returns the size of a current signed head.
 	GetHeadPosition(ctx context.Context) (uint64, error)
 	// GetConfirmedHeadPosition is GetHeadPosition that fails with CodeNoQuorum unless a majority confirms the head.

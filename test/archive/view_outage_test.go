@@ -67,3 +67,49 @@ func TestViewWithAnEvictedKeptHeadStartsWhileTheStoreIsDown(t *testing.T) {
 	requireReady()
 	testutil.ExpectFailure(t, "is consistent with the known head", err)
 }
+
+func TestStubStopsNoOtherGS1IdentifierWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
+	store := filepath.Join(t.TempDir(), "store")
+	cluster := harness.StartCluster(t, devcluster.Options{
+		Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+	})
+	appendHandOver := func(serial string) uint64 {
+		return cluster.AppendVerbatim("nl", entry.NewEvent("loaded", []byte(linkPrefix+serial), []byte(`{"holder":"carrier"}`)))
+	}
+	appendHandOver("stub")
+	appendHandOver("other")
+	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
+	erasedPosition := appendHandOver("stub")
+	cluster.MustRun("", "checkpoint", "nl")
+	cluster.MustRun("", "compact", "nl")
+	harness.WaitUntil(t, "the first segment is evicted", func() bool {
+		return len(testutil.Must(filepath.Glob(cluster.Nodes[0].DataDirectory+"/storage/shards/nl/*/0000000000000001.records"))) == 0
+	})
+	harness.WaitUntil(t, "a snapshot has the event", func() bool {
+		snapshots, _ := view.ListSnapshots(t.Context(), cluster.Client, "nl", view.SnapshotFilter{MinCheckpoint: erasedPosition})
+		return len(snapshots) != 0
+	})
+	cluster.Views[0].Stop()
+	// The restart empties the cache.
+	cluster.Nodes[0].Stop()
+	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
+	cluster.MustStart(cluster.Nodes[0])
+	target := entry.Target{KeyHash: entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl")), []byte(linkPrefix+"stub")), Position: erasedPosition}
+	erasure := cluster.Client.AppendEntries(t.Context(), "nl", entry.NewTombstones([]entry.Target{target})...)[0]
+	testutil.RequireNoError(t, erasure.Err)
+
+	v := testutil.Must(view.Open(t.Context(), cluster.Client, custody.NewDefinition(), []entry.ShardName{"nl"}, view.Options{MinAttestationCount: 1, Logger: slog.New(slog.DiscardHandler)}))
+	t.Cleanup(func() { _ = v.Close() })
+	harness.WaitUntil(t, "the view serves the tombstone", func() bool { return v.GetStatus()[0].Position >= erasure.Receipt.Position })
+	harness.WaitUntil(t, "a read of the stub names the outage", func() bool {
+		_, err := v.Get(t.Context(), "nl", []byte(linkPrefix+"stub"), 0)
+		return err != nil && strings.Contains(err.Error(), "cannot read the old records")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testutil.WaitTimeout)
+	defer cancel()
+	if shipment, _, err := custody.GetShipment(ctx, v, "nl", linkPrefix+"other", 0); err != nil || shipment.Holder != "carrier" {
+		t.Errorf("GetShipment = %+v, %v; expected the holder carrier", shipment, err)
+	}
+}

@@ -34,6 +34,9 @@ func NewShard(log *logtest.Log) *Source {
 	return &Source{Log: log, published: make(chan struct{}), blobs: map[entry.Hash][]byte{}}
 }
 
+// MayHaveUnlistedSpellings implements viewsource.Source. The log admits any spelling of a key.
+func (s *Source) MayHaveUnlistedSpellings() bool { return true }
+
 // Publish wakes the streams that wait for new records.
 func (s *Source) Publish() {
 	s.mutex.Lock()
