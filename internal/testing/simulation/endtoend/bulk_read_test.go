@@ -46,7 +46,10 @@ func TestCatchUpReadDelaysAppendsOnItsLinkLittle(t *testing.T) {
 			consumer := testutil.Must(logClient.NewConsumer(ctx, shard, client.ConsumerOptions{Node: endpoint.Node.Name}))
 			defer consumer.Close()
 			readers.Go(func() {
-				for range consumer.ReadRecords(ctx) { //nolint:revive // Only the transfer matters.
+				for _, err := range consumer.ReadRecords(ctx) {
+					if err != nil && ctx.Err() == nil {
+						t.Errorf("the read failed: %v", err)
+					}
 				}
 			})
 		}
