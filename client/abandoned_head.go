@@ -11,26 +11,28 @@ import (
 )
 
 // checkAbandonedHead returns an error if a recovery explains why observed contradicts known: a majority has known's
-// history with an epoch, and no replica proves an equal or later epoch into observed. A lost node that returns serves
-// such a head until it learns of the recovery. Without proof of known's epoch, it returns nil, and the conflict stands.
+// history with an epoch, and no replica proves an earlier difference or an equal or later epoch in observed. A lost node that returns
+// serves such a head until it learns of the recovery. Without proof of known's epoch, it returns nil, and the conflict stands.
 func (c *Consumer) checkAbandonedHead(known, observed proof.Head) error {
 	ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
 	defer cancel()
-	var position uint64
+	var positions []uint64
 	for list, err := range c.client.FindPositions(ctx, c.shard, Query{Kind: entry.KindEpoch, To: known.Size}) {
 		if err != nil || list.Root != known.Root {
 			return nil
 		}
-		// The last epoch may follow observed: a recovery keeps uncommitted entries that the lost nodes may have replaced.
 		for _, listed := range list.Positions {
-			position = listed
+			if listed <= observed.Size {
+				positions = append(positions, listed)
+			}
 		}
 	}
-	if position == 0 {
+	if len(positions) == 0 {
 		return nil
 	}
+	position := positions[len(positions)-1]
 	epoch := c.findEpochInHead(ctx, known, func(record Record) bool { return record.Position == position })
-	if epoch == nil {
+	if epoch == nil || c.hasForkBeforeEpoch(known, observed, positions) {
 		return nil
 	}
 	// Replicas that have not reached the size of observed answer only at the deadline.
@@ -45,6 +47,33 @@ func (c *Consumer) checkAbandonedHead(known, observed proof.Head) error {
 	// No source can deliver the records of observed, so its size is no sign of lag.
 	c.subscriber.LimitObservedHead(c.heads.getLatestHead().Size)
 	return entry.Errorf(entry.CodeUnavailable, "the epoch at position %d of shard %s abandoned the head of size %d", position, c.shard, observed.Size)
+}
+
+// hasForkBeforeEpoch reports whether replicas prove that the histories of known and observed differ before the first
+// of known's epochs that observed lacks. positions are those of the epochs, ascending and within both sizes.
+func (c *Consumer) hasForkBeforeEpoch(known, observed proof.Head, positions []uint64) bool {
+	for _, epochPosition := range positions {
+		// A leaf is a chain hash, so it also compares all earlier records.
+		for position := max(epochPosition-1, 1); position <= epochPosition; position++ {
+			observedHash, err := c.fetchLeafOfHead(observed, position)
+			if err != nil {
+				return false
+			}
+			if knownHash, err := c.fetchLeafOfHead(known, position); err != nil || knownHash != observedHash {
+				return err == nil && position < epochPosition
+			}
+		}
+	}
+	return false
+}
+
+// fetchLeafOfHead returns the leaf hash at position that any replica proves into head.
+func (c *Consumer) fetchLeafOfHead(head proof.Head, position uint64) (entry.Hash, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, compareTimeout)
+	defer cancel()
+	return CallReplicas(ctx, c.client, c.shard, func(ctx context.Context, endpoint Endpoint) (entry.Hash, error) {
+		return fetchLeafHash(ctx, endpoint, c.shard, position, head)
+	})
 }
 
 // isAbandonedHead reports whether head is the last that checkAbandonedHead has ignored.

@@ -70,16 +70,44 @@ func TestAbandonedHeadNeitherStopsAConsumerNorReplacesItsSource(t *testing.T) {
 func TestAbandonedHeadThatEndsBeforeTheEpochStopsNoConsumer(t *testing.T) {
 	testutil.SkipIfShort(t)
 	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-		consumer, recovered := f.consumeRecoveredLog()
+		consumer, _ := f.consumeRecoveredLog()
 		abandoned := f.Log.Fork(3)
 		abandoned.Admin.AppendEvent("scan", "container", "abandoned")
 		f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: abandoned, IsIsolated: true})
 		ctx := withTimeout(t, 24*time.Second)
-		if batch, err := consumer.Next(ctx); ctx.Err() == nil {
-			t.Fatalf("Next returned %v and %v, expected it to wait until the deadline", batch, err)
+		_, err := consumer.Next(ctx)
+		testutil.ExpectFailure(t, string(entry.CodeForkDetected), err)
+	})
+}
+
+func TestForkBeforeAnEpochStopsAConsumer(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for _, size := range []uint64{4, 5, 7, 10, 25} {
+		t.Run(fmt.Sprintf("size=%d", size), func(t *testing.T) {
+			runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+				consumer, _ := f.consumeRecoveredLog()
+				forked := f.Log.Fork(3)
+				for forked.GetPosition() < size {
+					forked.Admin.AppendEvent("scan", "container", "forked")
+				}
+				f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: forked, IsIsolated: true})
+				f.requireConflict(consumer, entry.CodeForkDetected)
+			})
+		})
+	}
+}
+
+func TestForkBeforeAnEpochStopsAConsumerWithoutItsLeafProofs(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		consumer, _ := f.consumeRecoveredLog()
+		forked := f.Log.Fork(3)
+		for forked.GetPosition() < 10 {
+			forked.Admin.AppendEvent("scan", "container", "forked")
 		}
-		recovered.Admin.AppendEvent("scan", "container", "later")
-		requireRecords(t, consumer, recovered, 11)
+		f.Nodes[2].SetBehavior(fakecluster.Behavior{Log: forked, IsIsolated: true, UnprovablePosition: 4})
+		_, err := consumer.Next(withTimeout(t, time.Minute))
+		testutil.ExpectFailure(t, "did not answer before the deadline", err)
 	})
 }
 

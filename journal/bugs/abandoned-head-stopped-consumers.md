@@ -11,4 +11,4 @@ Ignoring every conflict after an epoch would hide later forks. The ignored head 
 
 **Tests.** `TestAbandonedHeadNeitherStopsAConsumerNorReplacesItsSource`, `TestHeadWithAnEqualOrLaterEpochIsAFork`.
 
-**Cost.** A conflicting head is ignored while no replica of its history answers, if the consumer's history has an earlier epoch. An abandoned head that ends before the epoch still stops a consumer.
+**Cost.** A conflicting head is ignored while no replica of its history answers, if the consumer's history has an earlier epoch. An abandoned head that [differs before the epoch](short-abandoned-head-stopped-consumers.md) still stops a consumer.

@@ -1,13 +1,13 @@
-# An abandoned head that ended before the epoch stopped consumers
+# An abandoned head that differs before the epoch stops consumers
 
-**Found by** a model-run review of [the fix for abandoned heads](abandoned-head-stopped-consumers.md).
+**Found by** a model-run review of [the fix for abandoned heads](abandoned-head-stopped-consumers.md). The bug is open.
 
-**Symptom.** A recovery keeps uncommitted entries, and records its epoch after them. A lost node had signed another entry at one of those positions, and its head stopped consumers with `fork_detected`.
+**Symptom.** A recovery keeps uncommitted entries, and records its epoch after them. A lost node had signed another entry at one of those positions, and its head stops consumers with `fork_detected`.
+So does the head of a recovery that a later one with a longer base has overruled.
 
-**Cause.** Only an epoch within the size of that head counted as its explanation.
+**Cause.** The epoch records the size of its base, and not how much of that was committed. A consumer cannot tell that head from a real fork before the recovery.
 
-**Fix.** The consumer's last epoch counts, wherever it is. The other history still must have no equal or later one.
+**Tried.** Letting the last epoch explain every conflict. That [hid real forks](recovery-hid-an-earlier-fork.md), which is worse, and was undone.
+A fix needs the last signed size in the epoch, which is a new format.
 
-**Test.** `TestAbandonedHeadThatEndsBeforeTheEpochStopsNoConsumer`.
-
-**Cost.** After a recovery, a consumer logs a warning for an earlier fork, and does not stop. That already held for any longer head of such a fork.
+**Test.** `TestAbandonedHeadThatEndsBeforeTheEpochStopsNoConsumer` is the expected failure.
