@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/pagesource"
@@ -17,6 +18,8 @@ type CountrySource interface {
 	FetchOtherState(ctx context.Context, shard entry.ShardName, position uint64) ([]byte, error)
 	// FetchOtherKeyHistory returns the grants and rotations of shard.
 	FetchOtherKeyHistory(ctx context.Context, shard entry.ShardName) (keyhistory.History, error)
+	// HasOtherEpoch reports whether a recovery may have abandoned records of shard.
+	HasOtherEpoch(ctx context.Context, shard entry.ShardName) (bool, error)
 	// ReportUncompared is told why the facts of the entry at position were not compared with shard.
 	ReportUncompared(position uint64, shard entry.ShardName, cause error)
 }
@@ -29,6 +32,14 @@ func (s *ClusterSource) FetchOtherState(ctx context.Context, shard entry.ShardNa
 // FetchOtherKeyHistory implements CountrySource.
 func (s *ClusterSource) FetchOtherKeyHistory(ctx context.Context, shard entry.ShardName) (keyhistory.History, error) {
 	return pagesource.FetchKeyHistory(ctx, s.Client, shard, 0)
+}
+
+// HasOtherEpoch implements CountrySource.
+func (s *ClusterSource) HasOtherEpoch(ctx context.Context, shard entry.ShardName) (bool, error) {
+	for _, err := range s.Client.FindRecords(ctx, shard, client.Query{Kind: entry.KindEpoch}) {
+		return err == nil, err
+	}
+	return false, nil
 }
 
 // ReportUncompared implements CountrySource.
@@ -136,12 +147,11 @@ func (t *rangeTask) compareIssuerKeys(ctx context.Context, backfilled []entry.Ba
 	}
 	country, hasCountry := t.source.(CountrySource)
 	possibleKeys := map[uint64][]entry.PublicKey{}
-	for _, shard := range keyhistory.ListSourceShards(registry) {
-		if shard == issuingShard {
-			continue
-		} else if !hasCountry {
-			return nil
-		}
+	sources := slices.DeleteFunc(keyhistory.ListSourceShards(registry), func(shard entry.ShardName) bool { return shard == issuingShard })
+	if len(sources) > 0 && !hasCountry {
+		return nil
+	}
+	for _, shard := range sources {
 		originals, err := country.FetchOtherKeyHistory(ctx, shard)
 		if err != nil {
 			country.ReportUncompared(position, shard, err)
@@ -153,10 +163,38 @@ func (t *rangeTask) compareIssuerKeys(ctx context.Context, backfilled []entry.Ba
 	}
 	for _, grant := range backfilled {
 		for _, key := range grant.IssuerKeys {
-			if !slices.Contains(possibleKeys[grant.Position], key) {
-				return newFalseFactError("grant %d is no flattened copy of a grant below its backfilled issuer key %s", grant.Position, key)
+			if slices.Contains(possibleKeys[grant.Position], key) {
+				continue
 			}
+			// A recovery of the registry can abandon a whole source shard.
+			if registry.IsUpgraded() && registry.GetEpochNumber() > 0 {
+				if hasCountry {
+					country.ReportUncompared(position, registry.GetName(), errAbandonedOriginal)
+				}
+				return nil
+			}
+			if reportRecoveredSource(ctx, country, sources, position) {
+				return nil
+			}
+			return newFalseFactError("grant %d is no flattened copy of a grant below its backfilled issuer key %s", grant.Position, key)
 		}
 	}
 	return nil
+}
+
+var errAbandonedOriginal = entry.Errorf(entry.CodeNotFound, "a recovery may have abandoned the original of a flattened copy")
+
+// reportRecoveredSource reports the entry at position as uncompared, and returns true, if one of sources has an epoch or does not answer.
+func reportRecoveredSource(ctx context.Context, country CountrySource, sources []entry.ShardName, position uint64) bool {
+	for _, shard := range sources {
+		hasEpoch, err := country.HasOtherEpoch(ctx, shard)
+		if hasEpoch {
+			err = errAbandonedOriginal
+		}
+		if err != nil {
+			country.ReportUncompared(position, shard, err)
+			return true
+		}
+	}
+	return false
 }

@@ -41,6 +41,15 @@ func (s *countrySource) FetchOtherKeyHistory(context.Context, entry.ShardName) (
 	return history, nil
 }
 
+func (s *countrySource) HasOtherEpoch(context.Context, entry.ShardName) (bool, error) {
+	for _, record := range s.other.ListRecords(1, s.other.GetPosition()) {
+		if testutil.Must(entry.Decode(record.Data)).Kind == entry.KindEpoch {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 func (s *countrySource) ReportUncompared(uint64, entry.ShardName, error) { s.uncomparedCount++ }
 
 // requireFactVerdict audits log with access to other, and requires a failure at its last position unless isTrue.
@@ -132,6 +141,10 @@ func TestAuditComparesBackfilledIssuerKeysWithTheOriginals(t *testing.T) {
 		log.AppendData(keyhistory.EncodeBackfill(copied))
 		if requireFactVerdict(t, test.description, log, source, test.isTrue); test.level == entry.FeatureLevelInitial {
 			requireUncompared(t, log)
+			recovered := &countrySource{Source: audittest.NewSource(log), other: source.Recover(entry.GenesisPosition, 1)}
+			if err := runAudit(t, recovered, audit.Options{}).GetError(); err != nil || recovered.uncomparedCount != 1 {
+				t.Fatalf("after a recovery abandoned the original, the audit returned %v and reported %d uncompared entries, expected nil and 1", err, recovered.uncomparedCount)
+			}
 		}
 	}
 }
