@@ -6,7 +6,7 @@
 
 **Cause.** A reference was its signer's claim. The stored key that would prove it is what the tombstone erases.
 
-**Fix.** The writer sends that key beside the entry, like a condition. From feature level 3, a replica admits two targets for one event only if they are the key's hash and its reference.
+**Fix.** The writer sends that key beside the entry, like a condition. A replica admits two targets for one event only if they are the key's hash and its reference.
 That needs no record, so an erasure still works while the store is down, and for a stub. Readers count a reference only beside a target that matches the event, as every release has written it.
 In a shard that never was at level 1 they count none, since it has no unlisted spelling. The root keys need no proof: they sign offline, and could open any hold.
 
@@ -15,7 +15,8 @@ A reader cannot require the replicas' postings instead, since references exist f
 **Tests.** `TestForgedHoldReferencePutsNoShipmentOnHold` was the expected failure, and now tries five forms. `TestHoldReferenceCountsInNoShardWithoutUnlistedSpellings` also fails without the fix.
 `TestHoldReferenceOfEachPlannerIsAcceptedAtTheLatestFeatureLevel` covers the true ones.
 
-**Cost.** The field `hold_keys` in an append request. A program that builds such a tombstone itself must fill it. A replica groups the targets of each tombstone once.
+**Cost.** The field `hold_keys` in an append request. A program that builds such a tombstone itself must fill it. A replica groups the targets of each tombstone once. The check is no verdict, so it applies at every feature level:
+an upgraded node refuses the erasure of such a hold by a program of 9733fbdfae7e, which sends no key. Exempting the lower levels for that program had left the forgery open until `upgrade finalize`.
 
-**Still open.** In a shard from level 1, a pair that was saved below level 3 counts unchecked (`TestForgedHoldReferenceAtTheFirstFeatureLevelPutsNoShipmentOnHold`). 9733fbd sends no key, so the nodes must admit its
-pairs until `upgrade finalize`, and afterwards nobody has the key that could refute one. A release of the shipment lifts such a hold.
+**Still open.** In a shard from level 1, a pair that a node of an earlier release has admitted counts unchecked (`TestForgedHoldReferenceAtTheFirstFeatureLevelPutsNoShipmentOnHold`, which also asserts the refusal at level 1).
+Nobody has the key that could refute one. A release of the shipment lifts such a hold.

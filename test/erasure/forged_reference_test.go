@@ -42,12 +42,25 @@ func startReferenceFixture(t *testing.T, level entry.FeatureLevel) *referenceFix
 
 // appendReference appends a reference from the hold to unrelatedLink, after a target for each of keys.
 func (f *referenceFixture) appendReference(holdKeys [][]byte, keys ...string) error {
+	return f.Client.AppendEntries(f.t.Context(), portShard, f.buildReference(holdKeys, keys...))[0].Err
+}
+
+// saveUncheckedReference saves a forged reference as an earlier release would. The root keys need no proof.
+func (f *referenceFixture) saveUncheckedReference() {
+	proposed := testutil.Must(f.Client.Prepare(f.t.Context(), portShard, f.buildReference(nil, "parcel")))[0]
+	for _, path := range f.RootKeyPaths {
+		proposed.Entry.Sign(proposed.ShardID, testutil.Must(client.LoadKey(path)))
+	}
+	testutil.RequireNoError(f.t, f.Client.Submit(f.t.Context(), portShard, proposed.Entry.Encode())[0].Err)
+}
+
+func (f *referenceFixture) buildReference(holdKeys [][]byte, keys ...string) entry.Entry {
 	tombstone := &entry.Tombstone{HoldKeys: holdKeys}
 	for _, key := range keys {
 		tombstone.Targets = append(tombstone.Targets, entry.Target{KeyHash: entry.HashKey(f.shardID, []byte(key)), Position: f.position})
 	}
 	tombstone.Targets = append(tombstone.Targets, entry.Target{KeyHash: epcis.HashHoldReference(f.shardID, unrelatedLink), Position: f.position})
-	return f.Client.AppendEntries(f.t.Context(), portShard, entry.Entry{Kind: entry.KindTombstone, Tombstone: tombstone})[0].Err
+	return entry.Entry{Kind: entry.KindTombstone, Tombstone: tombstone}
 }
 
 func (f *referenceFixture) checkUnrelatedLink() error {
@@ -77,14 +90,16 @@ func TestForgedHoldReferencePutsNoShipmentOnHold(t *testing.T) {
 func TestHoldReferenceCountsInNoShardWithoutUnlistedSpellings(t *testing.T) {
 	t.Parallel()
 	f := startReferenceFixture(t, entry.FeatureLevelRecordedFacts)
-	testutil.RequireNoError(t, f.appendReference(nil, "parcel"))
+	f.saveUncheckedReference()
 	testutil.RequireNoError(t, f.checkUnrelatedLink())
 }
 
 func TestForgedHoldReferenceAtTheFirstFeatureLevelPutsNoShipmentOnHold(t *testing.T) {
 	t.Parallel()
 	f := startReferenceFixture(t, entry.FeatureLevelInitial)
-	testutil.RequireNoError(t, f.appendReference(nil, "parcel"))
+	testutil.RequireCode(t, f.appendReference(nil, "parcel"), entry.CodeInvalidTarget)
+	testutil.RequireNoError(t, f.checkUnrelatedLink())
+	f.saveUncheckedReference()
 	testutil.ExpectFailure(t, "get shows another key's hold", f.checkUnrelatedLink())
 }
 

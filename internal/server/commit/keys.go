@@ -21,8 +21,8 @@ func checkCanonicalKeys(e *entry.Entry, level entry.FeatureLevel) *entry.Error {
 
 // checkHoldReferences refuses a tombstone with several targets for one event, unless they are the two that one of holdKeys gives.
 // Like checkCanonicalKeys, it is no verdict. The root keys sign offline without holdKeys, and could open any hold.
-func checkHoldReferences(shardID entry.Hash, e *entry.Entry, holdKeys [][]byte, level entry.FeatureLevel) *entry.Error {
-	if e.Tombstone == nil || e.Grant == entry.RootGrant || level < entry.FeatureLevelProvedFacts {
+func checkHoldReferences(shardID entry.Hash, e *entry.Entry, holdKeys [][]byte) *entry.Error {
+	if e.Tombstone == nil || e.Grant == entry.RootGrant {
 		return nil
 	}
 	isProved := map[[2]entry.KeyHash]bool{}
