@@ -136,6 +136,8 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	f.revokeDuringOutage(spare, "first-successor")
 	f.waitUntilRevoked("first-scanner", "nl/rtm")
 	f.waitForLiveCopyReport("first-scanner", "nl")
+	f.requireRefusal(string(entry.CodeKeyRevoked), "first-scanner", "append", "nl")
+	f.appendEvent("second-scanner", "nl")
 	testutil.ExpectFailure(t, "the grant is live", f.checkNoLiveGrant("first-scanner", "nl"))
 
 	// The checkpoint prunes the rotation, and the restart discards the result of the comparison.
@@ -144,6 +146,7 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	host.Stop()
 	f.MustStart(host)
 	f.waitForLiveCopyReport("first-scanner", "nl")
+	f.requireRefusal(string(entry.CodeKeyRevoked), "first-scanner", "append", "nl")
 
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("first-successor"))
 	f.requireGrantCounts("nl", map[string]int{"first-scanner": 0, "second-scanner": 1})
