@@ -47,7 +47,9 @@ type ErasurePlan struct {
 	// Matches is in the order of Targets, unless SearchErr or ErasureRequest.CoversUnmatchedKeys is set.
 	Matches []ErasureMatch
 	Copies  []RemainingCopy
-	Holds   []ErasedHold
+	// PossibleCopies are either further Copies, or other shipments' events that reuse the eventID. No stored member tells which.
+	PossibleCopies []RemainingCopy
+	Holds          []ErasedHold
 	// SearchErr is why the events could not be counted, such as a missing read permission.
 	// Targets then covers every key.
 	SearchErr error

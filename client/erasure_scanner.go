@@ -128,10 +128,13 @@ func (s *erasureScanner) addCopies(record *Record, size epcis.EntrySize, remaini
 }
 
 // listCopies returns the candidates that stay, and that are of the same event as a covered one, in the order of the log.
-func (s *erasureScanner) listCopies() (copies []RemainingCopy) {
+// possibleCopies are those that may also be of another event.
+func (s *erasureScanner) listCopies() (copies, possibleCopies []RemainingCopy) {
 	type eventIdentity struct {
 		content epcis.SharedContent
 		objects epcis.ObjectsID
+		// isUncertain is a result of AssignCopy.
+		isUncertain bool
 	}
 	slices.SortStableFunc(s.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.Position, b.Position) })
 	groupers, identities, isErased := map[epcis.SharedContent]*epcis.CopyGrouper{}, make([]eventIdentity, len(s.candidates)), map[eventIdentity]bool{}
@@ -141,15 +144,20 @@ func (s *erasureScanner) listCopies() (copies []RemainingCopy) {
 		} else if groupers[candidate.content] == nil {
 			groupers[candidate.content] = &epcis.CopyGrouper{}
 		}
-		identities[index] = eventIdentity{candidate.content, groupers[candidate.content].AssignCopy(candidate.stored)}
+		objects, isUncertain := groupers[candidate.content].AssignCopy(candidate.stored)
+		identities[index] = eventIdentity{candidate.content, objects, isUncertain}
 		isErased[identities[index]] = isErased[identities[index]] || candidate.isCovered
 	}
 	for index, candidate := range s.candidates {
-		if !candidate.isCovered && (!candidate.content.HasEventID || isErased[identities[index]]) {
+		switch identity := identities[index]; {
+		case candidate.isCovered:
+		case !candidate.content.HasEventID, isErased[identity] && !identity.isUncertain:
 			copies = append(copies, candidate.RemainingCopy)
+		case isErased[identity], isErased[eventIdentity{identity.content, identity.objects, !identity.isUncertain}]:
+			possibleCopies = append(possibleCopies, candidate.RemainingCopy)
 		}
 	}
-	return copies
+	return copies, possibleCopies
 }
 
 // findMatch returns the match that covers event, which is valid until the next call. It adds that of an erased key if necessary.
@@ -172,7 +180,8 @@ func (s *erasureScanner) findMatch(event entry.Target) *ErasureMatch {
 }
 
 func (s *erasureScanner) buildPlan() ErasurePlan {
-	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Copies: s.listCopies(), searchedPosition: s.lastPosition}
+	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, searchedPosition: s.lastPosition}
+	plan.Copies, plan.PossibleCopies = s.listCopies()
 	for index := range s.matches {
 		plan.Targets = append(append(plan.Targets, s.matches[index].target), s.matches[index].holdReferences...)
 	}

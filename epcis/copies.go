@@ -53,14 +53,15 @@ func DescribeCopy(position uint64, index int, size EntrySize, key, payload []byt
 }
 
 // AssignCopy returns the event of next. The calls must be in the order of the log.
-func (g *CopyGrouper) AssignCopy(next StoredCopy) ObjectsID {
+// isUncertain reports that no payload lists next as a part of that event, so it may be another event with one object.
+func (g *CopyGrouper) AssignCopy(next StoredCopy) (_ ObjectsID, isUncertain bool) {
 	isInSameEntry := next.position == g.last.position
 	isAdjacent := isInSameEntry || next.position == g.last.position+1
 	switch {
 	case next.mayBeNarrowed && g.pendingCounts[next.key] > 0:
 		g.pendingCounts[next.key]--
 	case next.mayBeNarrowed && isAdjacent && (next.isEntryFull || g.isPartlyListed && (isInSameEntry || g.last.isEntryFull)):
-		g.isPartlyListed = true
+		g.isPartlyListed, isUncertain = true, true
 	default:
 		// MapEvent shortens the lists of a first payload only if the event fills its entry.
 		g.isPartlyListed = next.mayBeNarrowed && (!isInSameEntry || next.index > g.last.index+1) || next.isEntryFull && !next.hasLongList
@@ -71,5 +72,5 @@ func (g *CopyGrouper) AssignCopy(next StoredCopy) ObjectsID {
 		g.pendingCounts[next.key]--
 	}
 	g.last = next
-	return g.current
+	return g.current, isUncertain
 }

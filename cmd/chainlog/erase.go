@@ -137,7 +137,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 			if plan.SearchErr != nil {
 				return plan.SearchErr
 			}
-			app.printJSON(erasureLine{resultLine{Outcome: "dry_run", Shard: plan.Shard}, plan.Matches, plan.Copies})
+			app.printJSON(erasureLine{resultLine{Outcome: "dry_run", Shard: plan.Shard}, plan.Matches, plan.Copies, plan.PossibleCopies})
 		}
 		app.printErasurePlan(plan)
 	}

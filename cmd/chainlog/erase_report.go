@@ -9,8 +9,9 @@ import (
 // erasureLine is a tombstone's result with the keys that it covers.
 type erasureLine struct {
 	resultLine
-	Targets []client.ErasureMatch  `json:"targets,omitempty"`
-	Copies  []client.RemainingCopy `json:"remaining_copies,omitempty"`
+	Targets        []client.ErasureMatch  `json:"targets,omitempty"`
+	Copies         []client.RemainingCopy `json:"remaining_copies,omitempty"`
+	PossibleCopies []client.RemainingCopy `json:"possible_copies,omitempty"`
 }
 
 // printErasurePlan prints the matches unless --json is set, and the warnings.
@@ -35,13 +36,17 @@ func (app *application) printErasurePlan(plan client.ErasurePlan) {
 	for _, remaining := range plan.Copies {
 		app.printNotice("warning: key %q keeps a copy of the EPCIS event; erase it with 'chainlog erase %s --position %d --index %d'", remaining.Key, shard, remaining.Position, remaining.Index)
 	}
+	for _, possible := range plan.PossibleCopies {
+		app.printNotice("warning: key %q has either a copy of the EPCIS event or another event with its eventID, at position %d, index %d of %s; compare it with the source document before you erase it",
+			possible.Key, possible.Position, possible.Index, shard)
+	}
 }
 
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
 func (app *application) printErasureResults(plan client.ErasurePlan, results []client.TombstoneResult, tally *resultTally) {
 	for _, result := range results {
-		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.TakeMatches(result.TargetCount), plan.Copies}
-		plan.Copies = nil
+		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.TakeMatches(result.TargetCount), plan.Copies, plan.PossibleCopies}
+		plan.Copies, plan.PossibleCopies = nil, nil
 		app.printResult(line, "%s", line.resultLine)
 		tally.add(result.Result)
 	}

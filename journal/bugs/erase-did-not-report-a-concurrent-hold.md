@@ -23,4 +23,7 @@ or A never commits such a tombstone, and no packed key of a split country can be
 A lease only bounds that refusal by trusting clocks, and A cannot withdraw a tombstone that a majority has stored in time.
 
 **At feature level 1** a replica, and so the leader, may run c66c6c6, which saves the tombstone whatever the request says. A condition of the others would fork the shard. The condition of an append cannot stand in: it is on another entry,
-a hold can come between the two, and the eraser may lack `append`. The only safe answer is to refuse every erasure of a key, whose remedy `--remove-hold all` skips the check altogether. Once all replicas are upgraded, `upgrade finalize` is the fix.
+a hold can come between the two, and the eraser may lack `append`. The only safe answer is to refuse the tombstone of a whole key, whose remedy `--remove-hold all` skips the check altogether. Once all replicas are upgraded, `upgrade finalize` is the fix.
+
+A review proposed erasing a key's events singly at level 1, and refusing `submit`. That is not built: [single erasures](busy-container-erasure-keeps-links.md) end no link, so containers and keys with an erased event
+could then be erased only with `--remove-hold all`, and every other erasure would take the path of that open bug.

@@ -22,6 +22,13 @@ A copy of an event with an `eventID` carries no such hash, and writers reuse IDs
 The first fix left these as copies of each other. An event's first payload lists its keys, so `epcis.CopyGrouper` now gives a narrowed payload to the preceding event only if that lists it,
 or if its first payload is missing or may be shortened. `TestEraseTellsApartTheEventsThatReuseAnEventID` fails without that. The planner keeps the listed keys of those payloads until it ends.
 
-**Still open.** An event with one object has the same bytes as a narrowed copy. So two of them at the start of an entry equal the last entry of one large event, whose other entries need not be adjacent,
-and one after a shortened event equals that event's last part. No stored member tells them apart; a hash in new copies would not help, since old copies lack it too. They count as copies, since large events are commoner than reused IDs.
-`TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID` is the expected failure.
+## Events that no payload lists
+
+An event with one object has the same bytes as a narrowed copy. So two of them at the start of an entry equal the last entry of one large event, whose other entries need not be adjacent,
+and one after a shortened event equals that event's last part. No stored member tells them apart; a hash in new copies would not help, since old copies lack it too. They counted as copies.
+
+**Fix.** The grouper reports when it has no list that confirms a part. `erase` names those in `possible_copies`, and prints no command for them.
+
+**Tests.** `TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID` was an expected failure. The case `shortened-first` of `TestEraseTellsApartTheEventsThatReuseAnEventID` expects the same keys, now in the two lists together.
+
+**Cost.** The true parts of an event whose first payload is shortened or erased are possible copies too. A program that erases all copies must decide on those.

@@ -72,11 +72,15 @@ func appendInOneEntry(t *testing.T, cluster *harness.Cluster, document string) {
 	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), portShard, entry.Entry{Kind: entry.KindEvents, Events: events})[0].Err)
 }
 
-// checkCopies fails unless the remaining copies of the erasure of key are under the other keys of objects.
-func checkCopies(t *testing.T, cluster *harness.Cluster, key string, objects []string) error {
+// checkCopies fails unless the remaining copies of the erasure of key, and its possible ones if isUncertain, are under the other keys of objects.
+func checkCopies(t *testing.T, cluster *harness.Cluster, key string, objects []string, isUncertain bool) error {
 	t.Helper()
+	plan := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: []string{key}}))[0]
+	if isUncertain != (len(plan.PossibleCopies) != 0) {
+		return fmt.Errorf("key %.40s has %d possible copies with isUncertain = %t", key, len(plan.PossibleCopies), isUncertain)
+	}
 	var actual []string
-	for _, remaining := range testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: []string{key}}))[0].Copies {
+	for _, remaining := range slices.Concat(plan.Copies, plan.PossibleCopies) {
 		actual = append(actual, remaining.Key)
 	}
 	expected := slices.DeleteFunc(slices.Clone(objects), func(object string) bool { return object == key })
@@ -110,13 +114,14 @@ func TestEraseTellsApartTheEventsThatReuseAnEventID(t *testing.T) {
 			cluster.MustRun(document, "append", "nl/rtm", "--format", "epcis")
 		}
 		for _, objects := range objectLists {
-			if err := errors.Join(checkCopies(t, cluster, objects[0], objects), checkCopies(t, cluster, objects[len(objects)-1], objects)); err != nil {
+			isShortened := testCase.nameBytes > 1
+			if err := errors.Join(checkCopies(t, cluster, objects[0], objects, isShortened), checkCopies(t, cluster, objects[len(objects)-1], objects, isShortened)); err != nil {
 				t.Error(err)
 			}
 		}
 		if objects := objectLists[0]; len(objectLists) == 1 {
 			cluster.MustRun("", "erase", "nl/rtm", "--key", objects[0])
-			testutil.RequireNoError(t, checkCopies(t, cluster, objects[len(objects)-1], objects[1:]))
+			testutil.RequireNoError(t, checkCopies(t, cluster, objects[len(objects)-1], objects[1:], true))
 		}
 	}
 }
@@ -126,5 +131,10 @@ func TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID(t *testin
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
 	// The last entry of one event with 1,002 objects has the same payloads.
 	appendInOneEntry(t, cluster, formatIdentifiedEvents("urn:reused", []string{"urn:first"}, []string{"urn:second"}))
-	testutil.ExpectFailure(t, "has 1 copies, expected 0", checkCopies(t, cluster, "urn:first", nil))
+	for key, otherKey := range map[string]string{"urn:first": "urn:second", "urn:second": "urn:first"} {
+		result := cluster.MustRun("", "erase", "nl/rtm", "--key", key, "--dry-run", "--json")
+		if strings.Contains(result.Stdout, "remaining_copies") || strings.Contains(result.Stderr, "chainlog erase") || !strings.Contains(result.Stdout, `"possible_copies":[{"key":"`+otherKey) {
+			t.Errorf("the output is %s%s, expected %s only as a possible copy", result.Stdout, result.Stderr, otherKey)
+		}
+	}
 }
