@@ -71,6 +71,8 @@ func TestSubmitCoversTheHoldsInEveryNamedShard(t *testing.T) {
 	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); results[0].Outcome != client.Saved || !strings.Contains(err.Error(), "customs_hold.vet") {
 		t.Errorf("Outcome = %s and err = %v, expected a saved tombstone and a report of the hold", results[0].Outcome, err)
 	}
+	// The erasure should lift no hold.
+	testutil.ExpectFailure(t, "is saved, but concurrent events made it remove", err)
 }
 
 func TestSubmitReportsAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -87,4 +88,29 @@ func TestPortsConditionCoversAConcurrentEventOfTheCountryShard(t *testing.T) {
 	portPosition := testutil.Must(cluster.Client.ResolveCondition(harness.NewContext(t), "nl/ams", []byte("box"), 0))
 	cluster.MustRun(`{"key":"box","type":"customs_hold"}`, "append", "nl")
 	testutil.ExpectFailure(t, "the release is saved", submitConditionalRelease(t, cluster, "nl/ams", "box", portPosition))
+}
+
+func TestGetShowsAHoldThatWasErasedWithoutAReferenceBeforeItsIndex(t *testing.T) {
+	t.Parallel()
+	const link, storedKey = "https://id.gs1.org/401/06141410", "HTTPS://ID.GS1.ORG/401/06141410"
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("gate_in", []byte(link), nil))
+	target := entry.Target{
+		KeyHash:  entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm")), []byte(storedKey)),
+		Position: cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold.vet", []byte(storedKey), nil)),
+	}
+	checkHold := func() error {
+		if answer := cluster.MustRun("", "get", "nl/rtm", link).Stdout; !strings.Contains(answer, `"name":"vet"`) {
+			return fmt.Errorf("get omits the open hold: %s", answer)
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkHold())
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", entry.NewTombstones([]entry.Target{target})...)[0].Err)
+	cluster.MustRun("", "compact", "nl/rtm")
+	replica := cluster.Nodes[0]
+	replica.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "storage", "index")))
+	cluster.MustStart(replica)
+	testutil.ExpectFailure(t, "get omits the open hold", checkHold())
 }
