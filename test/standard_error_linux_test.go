@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"syscall"
@@ -44,6 +45,35 @@ func TestNodeServesAndStopsWithAFaultyStandardError(t *testing.T) {
 			command.Stdout, command.Stderr = writer, writer
 			testutil.RequireNoError(t, command.Start())
 			cluster.MustRun(`{"key":"box","type":"scan"}`, "append", "nl/rtm", "--timeout", time.Minute.String())
+			testutil.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+			testutil.RequireNoError(t, command.Wait())
+		})
+	}
+}
+
+func TestProxyServesAndStopsWithAFaultyStandardError(t *testing.T) {
+	for _, fault := range []string{"blocked", "closed"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+			reader, writer, err := os.Pipe()
+			testutil.RequireNoError(t, err)
+			defer reader.Close()
+			defer writer.Close()
+			if fillPipe(t, writer); fault == "closed" {
+				reader.Close()
+			}
+			ctx, address := harness.NewContext(t), testutil.Must(cluster.Ports.AllocateAddress())
+			command := exec.CommandContext(ctx, harness.GetExecutable(t), "proxy", "--config", cluster.ConfigPath, "--listen", address, "--state-directory", t.TempDir())
+			command.Stdout, command.Stderr = writer, writer
+			testutil.RequireNoError(t, command.Start())
+			for request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address, nil)); ; time.Sleep(10 * time.Millisecond) {
+				if response, err := http.DefaultClient.Do(request); err == nil {
+					testutil.RequireNoError(t, response.Body.Close())
+					break
+				}
+				testutil.RequireNoError(t, ctx.Err())
+			}
 			testutil.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
 			testutil.RequireNoError(t, command.Wait())
 		})

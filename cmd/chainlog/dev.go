@@ -74,6 +74,7 @@ func (app *application) runDevCluster(ctx context.Context, options devcluster.Op
 	if err != nil {
 		return err
 	}
+	app.startLogQueue()
 	app.printNotice("%d nodes and %d views serve %v. Press Ctrl-C to stop them.", len(cluster.Nodes), len(cluster.Views), cluster.Shards)
 	if defaultPath, _ := filepath.Abs(defaultConfigPath); defaultPath != cluster.ConfigPath {
 		app.printNotice("To use them: export %s=%s", configEnvironmentVariable, cluster.ConfigPath)

@@ -69,6 +69,7 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 		return asUsageError(err)
 	}
 	defer server.Close()
+	app.startLogQueue()
 	appender, err := proxy.OpenAppender(logClient, stateDirectory, ingest.OutboxRetention)
 	if err != nil {
 		return err
