@@ -18,5 +18,12 @@ func (o *Outbox) ReplaceQueuedData(id string, data []byte) error {
 	})
 }
 
+// DetachRefusalReserve leaves the reserve that release 9733fbdfae7e kept, and frees no page.
+func (o *Outbox) DetachRefusalReserve() error {
+	return o.database.Update(func(tx *bbolt.Tx) error {
+		return tx.MoveBucket(refusalReserveBucket, nil, tx.Bucket(versionBucket))
+	})
+}
+
 // SetTimeout must precede the first call.
 func (c *Client) SetTimeout(timeout time.Duration) { c.cluster.timeout = timeout }

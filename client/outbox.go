@@ -295,7 +295,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		queue, records := getQueue(tx), tx.Bucket(entriesBucket)
 		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
 		now, maxEntryBytes := getFinishTime(tx), 0
-		keyOrder := keyOrderChecker{tx: tx}
+		keyOrder, marks := keyOrderChecker{tx: tx}, loadMarkSizes(tx)
 		for i, queued := range entries {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
@@ -336,6 +336,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 			}
 			o.enqueuedIDs.Store(string(queued.ID), o.enqueueCount)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))
+			marks.addEntry(queued)
 			if err := cmp.Or(pushID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
 				return err
 			}
@@ -343,7 +344,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		if maxEntryBytes == 0 {
 			return nil
 		}
-		return cmp.Or(growReserve(tx, maxEntryBytes), growRefusalReserve(tx))
+		return cmp.Or(growReserve(tx, maxEntryBytes), growRefusalReserve(tx, marks))
 	}))
 }
 

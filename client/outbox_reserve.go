@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 
 	"go.etcd.io/bbolt"
 )
@@ -10,6 +11,9 @@ import (
 // reserveBucket maps its own name to zeros. bbolt writes a changed page to a free one, so on a full
 // disk an upload needs the pages of this value before it can free any.
 var reserveBucket = []byte("reserve/1")
+
+// refusalReserveBucket has the chunks of growRefusalReserve.
+var refusalReserveBucket = []byte("refusal reserve/1")
 
 // growReserve makes the reserve suffice for a transaction that changes one entry of entryBytes.
 func growReserve(tx *bbolt.Tx, entryBytes int) error {
@@ -23,18 +27,51 @@ func growReserve(tx *bbolt.Tx, entryBytes int) error {
 	return reserve.Put(reserveBucket, make([]byte, sizeBytes))
 }
 
+// markSizesKey maps, in shardBucket, to the big-endian markSizes.
+var markSizesKey = []byte("mark sizes")
+
+// markSizes has the bytes that retriableBucket needs for the further keys of the entries that have joined the queue since it was empty.
+type markSizes struct{ TotalBytes, MaxEntryBytes, MaxKeyCount uint64 }
+
+func loadMarkSizes(tx *bbolt.Tx) (sizes markSizes) {
+	if first, _ := getQueue(tx).Cursor().First(); first != nil {
+		_, _ = binary.Decode(tx.Bucket(shardBucket).Get(markSizesKey), binary.BigEndian, &sizes) // A missing value leaves zeros.
+	}
+	return sizes
+}
+
+func (s *markSizes) addEntry(queued OutboxEntry) {
+	// A mark has bbolt's element header, a keyPrefix and an order. Its page may be half empty, and branch pages repeat keys.
+	const markOverheadBytes = 32
+	keyCount := uint64(max(len(queued.Events)-1, 0))
+	entryBytes := 3 * keyCount * uint64(markOverheadBytes+len(queued.ID))
+	*s = markSizes{s.TotalBytes + entryBytes, max(s.MaxEntryBytes, entryBytes), max(s.MaxKeyCount, keyCount)}
+}
+
 // growRefusalReserve adds to the reserve the bytes by which the queued records and retriableBucket grow if all entries
 // are refused. It appends chunks, which the bucket's sequence counts, so that it need not rewrite the whole reserve.
-func growRefusalReserve(tx *bbolt.Tx) (err error) {
-	const bytesPerEntry, entriesPerChunk = 256, 64
-	reserve, chunk := tx.Bucket(reserveBucket), make([]byte, bytesPerEntry*entriesPerChunk)
-	for chunkCount := uint64(countQueued(tx) / entriesPerChunk); err == nil && reserve.Sequence() < chunkCount; {
+func growRefusalReserve(tx *bbolt.Tx, marks markSizes) error {
+	const bytesPerEntry, entriesPerChunk, pathPages = 256, 64, 4
+	reserve, err := tx.CreateBucketIfNotExists(refusalReserveBucket)
+	if err != nil {
+		return err
+	}
+	chunk := make([]byte, bytesPerEntry*entriesPerChunk)
+	queuedCount := uint64(countQueued(tx))
+	// One refusal rewrites a path of pages for each of its keys, but no more pages than the marks fill.
+	markBytes := min(marks.TotalBytes, queuedCount*marks.MaxEntryBytes)
+	markBytes += min(markBytes, marks.MaxKeyCount*pathPages*uint64(tx.DB().Info().PageSize))
+	encoded, err := binary.Append(nil, binary.BigEndian, marks)
+	err = cmp.Or(err, tx.Bucket(shardBucket).Put(markSizesKey, encoded))
+	for chunkCount := (queuedCount*bytesPerEntry + markBytes) / uint64(len(chunk)); err == nil && reserve.Sequence() < chunkCount; {
 		var index uint64
 		index, err = reserve.NextSequence()
-		// The prefix sorts the chunks after the value of growReserve.
-		err = cmp.Or(err, reserve.Put(binary.BigEndian.AppendUint64([]byte{0xff}, index), chunk))
+		err = cmp.Or(err, reserve.Put(binary.BigEndian.AppendUint64(nil, index), chunk))
 	}
-	return err
+	// The list of free pages gets 8 bytes for each page of the chunks, and each transaction rewrites it.
+	listBytes := uint(reserve.Sequence()) * uint(len(chunk)/tx.DB().Info().PageSize+1) * 8
+	// A power of two keeps the rewrites of that reserve rare.
+	return cmp.Or(err, growReserve(tx, 1<<bits.Len(listBytes)))
 }
 
 // encodeWithinReserve is encode, but omits a refusal's message once the reserve is in use, since its length has no limit.
@@ -47,11 +84,19 @@ func (r *outboxRecord) encodeWithinReserve(tx *bbolt.Tx) []byte {
 	return shortened.encode()
 }
 
-func releaseReserve(tx *bbolt.Tx) error {
-	if tx.Bucket(reserveBucket) == nil {
-		return nil
+// releaseReserve frees reserveBucket first, since the list of the other bucket's pages needs that space.
+func (o *Outbox) releaseReserve() error {
+	for _, name := range [][]byte{reserveBucket, refusalReserveBucket} {
+		if err := o.database.Update(func(tx *bbolt.Tx) error {
+			if tx.Bucket(name) == nil {
+				return nil
+			}
+			return tx.DeleteBucket(name)
+		}); err != nil {
+			return err
+		}
 	}
-	return tx.DeleteBucket(reserveBucket)
+	return nil
 }
 
 // updateWithReserve calls update for each of items in one transaction. On a full disk it uses the reserve, in as many transactions as that needs.
@@ -66,7 +111,7 @@ func updateWithReserve[T any](o *Outbox, items []T, update func(*bbolt.Tx, T) er
 		return err
 	}
 	err := o.database.Update(updateItems)
-	if err != nil && o.database.Update(releaseReserve) == nil {
+	if err != nil && o.releaseReserve() == nil {
 		if half := len(items) / 2; half > 0 {
 			if err := updateWithReserve(o, items[:half], update); err != nil {
 				return err

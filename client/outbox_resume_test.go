@@ -67,7 +67,7 @@ func TestRefusalsOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 
 func TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 	testutil.SkipIfShort(t)
-	disk := testutil.MountSmallDisk(t, 8<<20)
+	disk := testutil.MountSmallDisk(t, 16<<20)
 	if disk == "" {
 		return
 	}
@@ -80,6 +80,39 @@ func TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, outbox.Enqueue(entries...))
+	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 16<<20), 0o600) == nil {
+		t.Fatal("the padding did not fill the disk")
+	}
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newScanClient(), nil))
+	requireQueuedCount(t, outbox, 0)
+}
+
+func TestLongQueueIsUploadedOnAFullDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
+	disk := testutil.MountSmallDisk(t, 24<<20)
+	if disk == "" {
+		return
+	}
+	f := newFixture(t, 1)
+	outbox := openOutbox(t, disk)
+	testutil.RequireNoError(t, outbox.Enqueue(makeHoldEntries(20000, "hold")...))
+	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 24<<20), 0o600) == nil {
+		t.Fatal("the padding did not fill the disk")
+	}
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newScanClient(), nil))
+	requireQueuedCount(t, outbox, 0)
+}
+
+func TestQueueWithoutARefusalReserveIsUploadedOnAFullDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
+	disk := testutil.MountSmallDisk(t, 8<<20)
+	if disk == "" {
+		return
+	}
+	f := newFixture(t, 1)
+	outbox := openOutbox(t, disk)
+	testutil.RequireNoError(t, outbox.Enqueue(makeHoldEntries(3000, strings.Repeat("hold", 10))...))
+	testutil.RequireNoError(t, outbox.DetachRefusalReserve())
 	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 8<<20), 0o600) == nil {
 		t.Fatal("the padding did not fill the disk")
 	}
@@ -150,7 +183,7 @@ func TestUnorderedUploadPassesAConditionThatTheShardCannotCheck(t *testing.T) {
 		testutil.RequireCode(t, outbox.Upload(t.Context(), f.client, nil), entry.CodeNotReady)
 		requireEqual(t, "the later entry was delayed", time.Since(startTime) > time.Second, false)
 		f.SetBehavior(fakecluster.Behavior{})
-		time.Sleep(time.Hour)
+		time.Sleep(testutil.WaitTimeout + time.Second)
 		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 		f.requireUploaded(outbox, "plain", "later", "conditional")
 	})

@@ -336,7 +336,7 @@ func (u *upload) storeBatch(batch []queuedEntry) error {
 	}
 	writeBatch := func(tx *bbolt.Tx) error { return putRecords(tx, batch) }
 	err := u.database.Update(writeBatch)
-	if err != nil && u.database.Update(releaseReserve) == nil {
+	if err != nil && u.releaseReserve() == nil {
 		if half := len(batch) / 2; half > 0 {
 			if err := u.storeBatch(batch[:half]); err != nil {
 				return err

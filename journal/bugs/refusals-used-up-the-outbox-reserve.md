@@ -6,10 +6,10 @@
 
 **Cause.** A refusal adds a code, a message and a mark for each key. The reserve covered one transaction, and no lasting growth.
 
-**Fix.** `Enqueue` also reserves 256 bytes for each queued entry. Once the reserve is in use, a stored refusal keeps its code, last position and events, but not its message. `Upload` still reports that to its callback.
+**Fix.** `Enqueue` also reserves 256 bytes for each queued entry, and the space of a mark for each of its further keys. Once the reserve is in use, a stored refusal keeps its code, last position and events, but not its message. `Upload` still reports that to its callback.
 
-**Test.** `TestRefusalsOnAFullDiskDoNotStopTheUpload`.
+**Test.** `TestRefusalsOnAFullDiskDoNotStopTheUpload`, `TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload`.
 
-**Cost.** 256 bytes of disk for each entry at the queue's greatest length. The format is unchanged: earlier releases release the whole bucket.
+**Cost.** 256 bytes of disk for each entry at the queue's greatest length, and 100 to 200 bytes and three to six times the ID for each further key.
 
-**Limit.** The size suits entries with one or two keys and IDs of usual length. Thousands of refused entries with many keys each can still need free space, as can a queue that an earlier release wrote.
+**Limit.** A queue that an earlier release wrote lacks this reserve, and can still need free space: `TestQueueWithoutARefusalReserveIsUploadedOnAFullDisk`.
