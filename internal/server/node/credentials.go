@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -27,7 +28,7 @@ type credentials struct {
 	locator     *transport.Locator
 
 	mutex   sync.Mutex
-	clients map[clientKey]*http.Client
+	clients map[clientKey]peerClient
 }
 
 // clientKey separates bulk transfers from the requests that must not wait behind them.
@@ -36,8 +37,15 @@ type clientKey struct {
 	isBulk bool
 }
 
+type peerClient struct {
+	*http.Client
+	// ctx ends with replaceClient.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
 func loadCredentials(config Config) (*credentials, error) {
-	c := &credentials{certificateFile: config.CertificateFile, keyFile: config.KeyFile, clients: map[clientKey]*http.Client{}}
+	c := &credentials{certificateFile: config.CertificateFile, keyFile: config.KeyFile, clients: map[clientKey]peerClient{}}
 	certificate, key, err := c.readKeyPair()
 	if err != nil {
 		return nil, err
@@ -93,14 +101,31 @@ func (c *credentials) setAuthorities(state *registry.State) {
 
 // getHTTPClient returns the client for target, which presents the current certificate.
 func (c *credentials) getHTTPClient(target transport.Target, isBulk bool) *http.Client {
+	return c.getPeerClient(target, isBulk).Client
+}
+
+func (c *credentials) getPeerClient(target transport.Target, isBulk bool) peerClient {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := clientKey{target, isBulk}
-	if c.clients[key] == nil {
+	if _, exists := c.clients[key]; !exists {
 		target.Locator = c.locator
-		c.clients[key] = transport.NewHTTPClient(c.certificate.Load(), target)
+		ctx, cancel := context.WithCancel(context.Background())
+		c.clients[key] = peerClient{transport.NewHTTPClient(c.certificate.Load(), target), ctx, cancel}
 	}
 	return c.clients[key]
+}
+
+// replaceClient gives the later requests to target, except bulk transfers, a new connection. After a partition,
+// the former one stays in TCP's retransmission backoff for about as long as the partition has lasted.
+func (c *credentials) replaceClient(target transport.Target) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if replaced, exists := c.clients[clientKey{target: target}]; exists {
+		replaced.cancel()
+		go replaced.CloseIdleConnections() // It may wait for a write.
+		delete(c.clients, clientKey{target: target})
+	}
 }
 
 // closeClients releases the clients. Requests in progress finish on their old connections.

@@ -91,6 +91,10 @@ type peerHandler Node
 
 // HandleConnect implements peer.Handler.
 func (h *peerHandler) HandleConnect(number uint16) {
+	if node, isListed := h.registry.GetVersion().GetNode(number); isListed {
+		h.credentials.replaceClient(getTarget(node))
+	}
+	h.env.Revocations.Refresher.RecordReconnect()
 	(*Node)(h).sendPing(number)
 	h.env.Monitor.ReportLoss(number)
 }

@@ -102,9 +102,11 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 		if !isListed {
 			return
 		}
-		refresh := refresher.GetRefresh()
-		response, err := n.fetchRevocations(ctx, node, next, refresh, refresh == answered)
-		if err != nil {
+		refresh, httpClient := refresher.GetRefresh(), n.credentials.getPeerClient(getTarget(node), false)
+		response, err := fetchRevocations(ctx, httpClient, node, next, refresh, refresh == answered)
+		if err != nil && httpClient.ctx.Err() != nil {
+			continue // The peer has reconnected, so the failure says nothing about it.
+		} else if err != nil {
 			follower.EndBacklog()
 			retryInterval := revocationRetryInterval
 			if refresher.RecordResult(refresh, number, false) {
@@ -128,7 +130,7 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 }
 
 // fetchRevocations returns the page of node for request. With mayWait, it waits for a new revocation until refresh is replaced.
-func (n *Node) fetchRevocations(ctx context.Context, node entry.Node, request *api.ListRevocationsRequest, refresh *revocations.Refresh, mayWait bool) (*api.ListRevocationsResponse, error) {
+func fetchRevocations(ctx context.Context, httpClient peerClient, node entry.Node, request *api.ListRevocationsRequest, refresh *revocations.Refresh, mayWait bool) (*api.ListRevocationsResponse, error) {
 	ctx, cancel := transport.WithResponseTimeout(ctx, 2*maxRevocationWait)
 	defer cancel(nil)
 	if mayWait {
@@ -136,6 +138,6 @@ func (n *Node) fetchRevocations(ctx context.Context, node entry.Node, request *a
 	} else {
 		request = revocations.RewindRequest(request)
 	}
-	target := getTarget(node)
-	return transport.Call(ctx, transport.NewPeerClient(n.credentials.getHTTPClient(target, false), target.GetURL()).ListRevocations, request)
+	defer context.AfterFunc(httpClient.ctx, func() { cancel(nil) })()
+	return transport.Call(ctx, transport.NewPeerClient(httpClient.Client, getTarget(node).GetURL()).ListRevocations, request)
 }

@@ -39,6 +39,8 @@ type Refresher struct {
 	mutex   sync.Mutex
 	refresh *Refresh
 	waiters map[Waiter]bool
+	// redialTickCount counts down from the last RecordReconnect.
+	redialTickCount int
 }
 
 // Waiter is scheduled at the end of a refresh.
@@ -89,6 +91,17 @@ func (r *Refresher) RecordResult(refresh *Refresh, peer replica.NodeID, hasAnswe
 		r.changes.Notify()
 	}
 	return !refresh.isComplete
+}
+
+// RecordReconnect follows a new connection to a peer. After a partition the other peers' dials can end a second later,
+// so for maxRefreshTickCount a refresh waits for silent peers as for live ones.
+func (r *Refresher) RecordReconnect() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// After a start or a pause, all dials begin together.
+	if r.sessions.Load() != nil {
+		r.redialTickCount = maxRefreshTickCount
+	}
 }
 
 // IsCurrent reports whether a replica with voters may take entries. If not, it schedules waiter when that may have changed.
@@ -157,6 +170,7 @@ func (r *Refresher) step(tickCount int) (waiters map[Waiter]bool) {
 		r.beginRefresh()
 	}
 	r.tickTime.Store(new(time.Now()))
+	r.redialTickCount = max(r.redialTickCount-tickCount, 0)
 	peers := r.listPeers()
 	if r.refresh.tickCount += tickCount; r.refresh.isComplete && (len(r.waiters) > 0 || r.refresh.tickCount >= refreshSpacingTickCount) && r.hasReturnedPeer(peers) {
 		r.beginRefresh()
@@ -165,7 +179,7 @@ func (r *Refresher) step(tickCount int) (waiters map[Waiter]bool) {
 		sessions := map[replica.NodeID]uint64{}
 		for number, peer := range peers {
 			hasAnswered, hasResult := refresh.hasAnswered[number]
-			if !hasAnswered && refresh.tickCount < maxRefreshTickCount && (peer.IsAlive || !hasResult && refresh.tickCount < silentPeerTickCount) {
+			if !hasAnswered && refresh.tickCount < maxRefreshTickCount && (peer.IsAlive || !hasResult && (refresh.tickCount < silentPeerTickCount || r.redialTickCount > 0)) {
 				return nil
 			}
 			sessions[number] = peer.Session

@@ -29,7 +29,9 @@ type conn struct {
 	packets                     []packet
 	unreadBytes                 int
 	readDeadline, writeDeadline time.Time
-	isClosed                    bool
+	// delayedUntil is when this end next receives anything.
+	delayedUntil time.Time
+	isClosed     bool
 }
 
 func newConn(machine *Machine) *conn {
@@ -64,7 +66,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()
 	for {
-		readyAt := getLatest(c.machine.stalledUntil, c.peer.machine.getLink(c.machine).partitionedUntil)
+		readyAt := getLatest(getLatest(c.delayedUntil, c.machine.stalledUntil), c.peer.machine.getLink(c.machine).partitionedUntil)
 		if len(c.packets) > 0 {
 			readyAt = getLatest(readyAt, c.packets[0].arrivesAt)
 		}

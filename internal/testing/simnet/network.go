@@ -139,6 +139,18 @@ func (m *Machine) Partition(other *Machine, duration time.Duration) {
 	m.getLink(other).partitionedUntil, other.getLink(m).partitionedUntil = endTime, endTime
 }
 
+// DelayConnections is Partition for only the present connections, as in TCP's retransmission backoff.
+func (m *Machine) DelayConnections(other *Machine, duration time.Duration) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	for open := range m.conns {
+		if open.peer.machine == other {
+			open.delayedUntil = time.Now().Add(duration)
+			open.peer.delayedUntil = open.delayedUntil
+		}
+	}
+}
+
 // LimitLink sets the rate of all connections from m to target together.
 func (m *Machine) LimitLink(target *Machine, bytesPerSecond float64) {
 	m.network.mutex.Lock()

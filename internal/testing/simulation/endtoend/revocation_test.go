@@ -16,7 +16,7 @@ import (
 // The nodes of one shard miss a revocation, and hear of it only through links that are slower than their own.
 func TestReturningNodesTakeNoEntryBeforeARevocationThatTheyMissed(t *testing.T) {
 	const otherShard, outageDuration, roundTrip = "nl/ams", 5 * time.Second, 80 * time.Millisecond
-	for _, fault := range []string{"restart", "partition"} {
+	for _, fault := range []string{"restart", "partition", "partition with backoff"} {
 		t.Run(fault, func(t *testing.T) {
 			runSimulation(t, 0, func(t *testing.T) {
 				c := startClusterWith(t, nodeCount+1, func(*node.Config) {})
@@ -46,6 +46,10 @@ func TestReturningNodesTakeNoEntryBeforeARevocationThatTheyMissed(t *testing.T) 
 					} else {
 						host.Partition(hosts[(index+1)%len(hosts)].Machine, outageDuration)
 						host.Partition(other.Machine, outageDuration+400*time.Millisecond)
+					}
+					if fault == "partition with backoff" {
+						host.Partition(other.Machine, outageDuration+time.Second)
+						host.DelayConnections(other.Machine, 2*outageDuration)
 					}
 				}
 				time.Sleep(time.Second)
