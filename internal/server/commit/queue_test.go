@@ -44,6 +44,7 @@ func startShard(t *testing.T, budget *Budget) *fakeShard {
 	shard.queue = NewQueue("nl/rtm", getTestLog().ID, shard, budget, func(*StageTimes) {}, func(bool) { task.Schedule() })
 	shard.queue.PublishHead(&transport.ReceiptHead{Size: 1 << 20})
 	task.Start()
+	synctest.Wait() // The first run reads fields that a test may replace.
 	t.Cleanup(func() {
 		task.Stop()
 		shard.queue.Close()
