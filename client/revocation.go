@@ -171,9 +171,10 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 
 // ListMissedGrants returns the positions of the live grants of shard that a revocation was meant to end, without their
 // descendants, as any replica of a majority reports them. It needs the read permission.
-func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName) (positions []uint64, _ error) {
+// With omitUncompared, it may lack flattened copies, and needs no other shard.
+func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName, omitUncompared bool) (positions []uint64, _ error) {
 	query := newHeldGrantsQuery(c.signer.GetPublicKey())
-	query.includeMissed = true
+	query.includeMissed, query.omitUncompared = true, omitUncompared
 	states, err := c.listAgreedStates(ctx, shard, query, isSameRevokedKey)
 	for _, state := range states {
 		positions = append(positions, state.missedGrants...)

@@ -153,6 +153,33 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	f.MustRun("", "status", "--wait")
 }
 
+func TestCopyNeedsAnUnrelatedShardOnlyForAFlattenedOriginal(t *testing.T) {
+	f, spare := startFixtureWithSpareNodeAt(t, entry.FeatureLevelInitial, "nl", "nl/rtm", "nl/ams")
+	registry := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl"))
+	host := f.GetNode(registry.ListReplicaNodes("nl")[0].Name)
+	for shard, destination := range map[entry.ShardName]string{"nl/rtm": spare.Name, "nl/ams": host.Name} {
+		if source := registry.ListReplicaNodes(shard)[0].Name; source != destination {
+			f.MustRun("", "shard", "move", string(shard), "--from", source, "--to", destination)
+		}
+	}
+	f.rotateFlattenedBrokers("nl/rtm", "nl", "first")
+	f.issueGrant("admin", "nl", "plain", "append")
+	f.issueGrant("admin", "nl", "unrelated", "append")
+	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("unrelated"))
+	// The restart discards the comparison of that revocation with nl/rtm.
+	spare.Stop()
+	host.Stop()
+	f.MustStart(host)
+	arguments := []string{"shard", "copy-grants", "nl/ams", "--from", "nl"}
+	if result := f.Run("", append(arguments, "--timeout", "5s")...); result.ExitCode == 0 {
+		t.Fatalf("the command copied a flattened copy without its comparison: %s", result)
+	}
+	f.requireGrantCounts("nl/ams", map[string]int{"first-scanner": 0})
+	f.issueGrant("admin", "nl/ams", "first-scanner", "append")
+	f.MustRun("", arguments...)
+	f.requireGrantCounts("nl/ams", map[string]int{"first-scanner": 1, "plain": 1})
+}
+
 func TestStatusReportsTheFlattenedCopyOfASubBrokerThatItsBrokerRotated(t *testing.T) {
 	f, spare := startFixtureBeforeUpgrade(t)
 	f.issueGrant("admin", "nl", "broker", "append,read,grant", "--depth", "2")

@@ -832,8 +832,10 @@ type GetWriterStateRequest struct {
 	IncludeIssuers bool `protobuf:"varint,82,opt,name=include_issuers,json=includeIssuers,proto3" json:"include_issuers,omitempty"`
 	// Fill missed_grants. It needs the read permission.
 	IncludeMissedGrants bool `protobuf:"varint,120,opt,name=include_missed_grants,json=includeMissedGrants,proto3" json:"include_missed_grants,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Omit from missed_grants the flattened copies that the replica has yet to compare with the other shards, instead of failing with "not_ready".
+	OmitUncomparedCopies bool `protobuf:"varint,121,opt,name=omit_uncompared_copies,json=omitUncomparedCopies,proto3" json:"omit_uncompared_copies,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetWriterStateRequest) Reset() {
@@ -960,6 +962,13 @@ func (x *GetWriterStateRequest) GetIncludeIssuers() bool {
 func (x *GetWriterStateRequest) GetIncludeMissedGrants() bool {
 	if x != nil {
 		return x.IncludeMissedGrants
+	}
+	return false
+}
+
+func (x *GetWriterStateRequest) GetOmitUncomparedCopies() bool {
+	if x != nil {
+		return x.OmitUncomparedCopies
 	}
 	return false
 }
@@ -3538,7 +3547,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\frequire_open\x18F \x01(\bR\vrequireOpen\"]\n" +
 	"\x11GetLeaderResponse\x12/\n" +
 	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\x12\x17\n" +
-	"\amove_to\x18P \x01(\tR\x06moveTo\"\x9d\x04\n" +
+	"\amove_to\x18P \x01(\tR\x06moveTo\"\xd3\x04\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3556,7 +3565,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"revokedKey\x12$\n" +
 	"\x04pins\x18Q \x03(\v2\x10.chainlog.v1.PinR\x04pins\x12'\n" +
 	"\x0finclude_issuers\x18R \x01(\bR\x0eincludeIssuers\x122\n" +
-	"\x15include_missed_grants\x18x \x01(\bR\x13includeMissedGrants\"7\n" +
+	"\x15include_missed_grants\x18x \x01(\bR\x13includeMissedGrants\x124\n" +
+	"\x16omit_uncompared_copies\x18y \x01(\bR\x14omitUncomparedCopies\"7\n" +
 	"\x03Pin\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\xfa\x06\n" +

@@ -64,9 +64,9 @@ func (t *CopyTracker) CheckCopies(state *verifier.Verifier, timestamp int64) err
 	return nil
 }
 
-// ListMissedCopies returns the positions of the missed copies as of the last CheckCopies. It fails while a revocation awaits its comparison.
-func (t *CopyTracker) ListMissedCopies() ([]uint64, error) {
-	if len(t.pending) > 0 {
+// ListMissedCopies returns the positions of the missed copies as of the last CheckCopies. Without omitUncompared, it fails while a revocation awaits its comparison.
+func (t *CopyTracker) ListMissedCopies(omitUncompared bool) ([]uint64, error) {
+	if len(t.pending) > 0 && !omitUncompared {
 		return nil, entry.Errorf(entry.CodeNotReady, "this replica of shard %s has yet to read the other shards' rotations, to find the flattened copies that a revocation has missed", t.state.GetShardName())
 	}
 	return slices.Collect(maps.Keys(t.missed)), nil

@@ -116,11 +116,11 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 }
 
 // listMissedGrants returns the grants that the problems revocation_missing and revocation_incomplete name.
-func (s *Runner) listMissedGrants() ([]uint64, error) {
+func (s *Runner) listMissedGrants(omitUncompared bool) ([]uint64, error) {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	s.updateCopyProblem()
-	copies, err := s.copies.ListMissedCopies()
+	copies, err := s.copies.ListMissedCopies(omitUncompared)
 	return append(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())...), err
 }
 

@@ -120,7 +120,10 @@ func (c *grantCopier) issuePendingCopies(ctx context.Context, originals []entry.
 // activateCopies rotates each copy to its holder if a new selection has the original unchanged.
 // It returns the originals that need another copy, with their present key and permissions.
 func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) (changed []entry.GrantState, _ error) {
-	selection, err := SelectGrants(ctx, c.client, c.source, c.destination)
+	selection, err := selectGrants(ctx, c.client, c.source, c.destination, true)
+	if err == nil && slices.ContainsFunc(copies, func(pending pendingCopy) bool { return selection.isFlattened[pending.original.Position] }) {
+		selection, err = selectGrants(ctx, c.client, c.source, c.destination, false)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("check %s for revocations during the copy: %w", c.source, err)
 	}
@@ -167,7 +170,7 @@ func (c *grantCopier) settlePendingCopies(ctx context.Context) error {
 	if err != nil || len(copies) == 0 {
 		return err
 	}
-	selection, selectionErr := SelectGrants(ctx, c.client, c.source, c.destination)
+	selection, selectionErr := selectGrants(ctx, c.client, c.source, c.destination, false)
 	history, historyErr := fetchGrantHistory(ctx, c.client, c.source)
 	if err := errors.Join(selectionErr, historyErr); err != nil {
 		return err
