@@ -12,7 +12,7 @@ with its positions, and that report confirms only a replica, relay or view with 
 Reads by nodes have no staleness limit, so `node remove` and `node replace` need every replica. A repeat of either finds the removal in the registry, and only waits again.
 
 At feature level 1, a lost node that resumed also used its abandoned allowlist for a second, between meeting the other history and withholding its own. It now refuses readers while it examines that history.
-If its shard's messages overtake its first poll of the registry, only `max_staleness` bounds it.
+It also [waits for its first poll](resumed-node-used-an-abandoned-allowlist.md).
 
 **Tests.** `TestAllowlistAndRemovalFailUntilTheShardsReplicasApplyThem`, and the cases with other restrictions in `TestOnlyAFreshMajorityAtAReachedPositionConfirms`.
 `TestAllowlistIsUnknownUntilAnotherHistoryOfTheRegistryIsExamined` shows the refusal.

@@ -28,6 +28,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/server/schedule"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
@@ -60,11 +61,13 @@ type Node struct {
 	health      health
 	// examinedFork is the result of registry.CheckFork before the last checkRegistryCopy.
 	examinedFork atomic.Pointer[error]
-	metrics      *metrics
-	budgets      *transport.Budgets
-	levelGate    transport.LevelGate
-	collector    *witness.Collector
-	logClients   logClientCache
+	// examinedRefresh is the latest refresh of the revocations before the last checkRegistryCopy. A pause begins another.
+	examinedRefresh atomic.Pointer[revocations.Refresh]
+	metrics         *metrics
+	budgets         *transport.Budgets
+	levelGate       transport.LevelGate
+	collector       *witness.Collector
+	logClients      logClientCache
 	// objects is nil without an object store. The storage changes it only through openGuardedObjectStore.
 	objects objectstore.Bucket
 	// witness cosigns for other countries. It is nil unless the configuration enables it.
@@ -330,6 +333,7 @@ func (n *Node) startServing(ctx context.Context) error {
 	n.completeEnvironment()
 	n.startStalenessMonitor()
 	n.startRevocationPool()
+	n.examinedRefresh.Store(n.env.Revocations.Refresher.GetRefresh())
 	n.addCleanup(func() error {
 		n.env.Network.Close()
 		return nil

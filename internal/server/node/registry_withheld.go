@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 // checkRegistryCopy updates the copy of the registry. If a recovery has abandoned it, and no epoch that it accepts
@@ -28,22 +29,37 @@ func (n *Node) checkRegistryCopy(ctx context.Context) {
 	}
 }
 
-// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history that
+// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history or a pause that
 // checkRegistryCopy has yet to examine.
 func (n *Node) checkAllowlistIsKnown() error {
+	if n.hasUnexaminedPause() {
+		return entry.Errorf(entry.CodeNotReady, "node %s has not polled the registry since its pause", n.config.Name)
+	}
 	if fork, examined := n.registry.CheckFork(), n.examinedFork.Load(); fork != nil && (examined == nil || !errors.Is(fork, *examined)) {
 		return fork
 	}
 	return (*registryReplica)(n).CheckServing()
 }
 
+// hasUnexaminedPause is false above feature level 1, where a recovery has an epoch.
+func (n *Node) hasUnexaminedPause() bool {
+	return n.registry.GetVersion().GetFeatureLevel() == entry.FeatureLevelInitial && n.env.Revocations.Refresher.MayHavePausedSince(n.examinedRefresh.Load())
+}
+
 func (n *Node) runRegistryCopyChecks(ctx context.Context) error {
-	for wait.Sleep(ctx, abandonmentCheckInterval) {
-		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil {
+	for {
+		select {
+		case <-time.After(abandonmentCheckInterval):
+		case <-n.examinedRefresh.Load().Context.Done():
+		case <-ctx.Done():
+			return nil
+		}
+		refresh := n.env.Revocations.Refresher.GetRefresh()
+		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil || n.hasUnexaminedPause() {
 			n.checkRegistryCopy(ctx)
 		}
+		n.examinedRefresh.Store(refresh)
 	}
-	return nil
 }
 
 // hasOnlyRegistryHistory reports whether a majority of the registry's replicas answers, and no node serves
