@@ -253,3 +253,36 @@ func TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "ended the copy", err)
 }
+
+// The broker's key gets a second grant from the operator, and rotates it to a key that the operator revokes. Nodes
+// admit that grant before the broker's replacement, and earlier releases have admitted it afterwards too.
+func TestRevocationOfASecondGrantDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
+	for _, isReplacedFirst := range []bool{true, false} {
+		log, copied := newLogWithLinkedCopy(t)
+		broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
+		if isReplacedFirst {
+			log.Admin.Rotate(broker, logtest.NewSigner("successor"))
+		}
+		second := requireGrantVerdict(t, log.Admin, "broker", "another subject", 1, "")
+		if second.Rotate(second, logtest.NewSigner("revoked")); !isReplacedFirst {
+			log.Admin.Rotate(broker, logtest.NewSigner("successor"))
+		}
+		requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked")), "")
+		testutil.ExpectFailure(t, "has ended", checkGrantIsLive(log, copied.Grant))
+	}
+}
+
+func TestLeaderCannotEndAGrantByInventingItsIssuerKeyBeforeTheFinalBackfill(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	writer := requireGrantVerdict(t, log.Admin, "writer", "writer", 1, "")
+	log.AppendData(keyhistory.EncodeBackfill(entry.BackfilledGrant{Position: writer.Grant, IssuerKeys: listNamedKeys("stolen")}))
+	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "stolen")), "")
+	testutil.ExpectFailure(t, "has ended", checkGrantIsLive(log, writer.Grant))
+}
+
+func checkGrantIsLive(log *logtest.Log, position uint64) error {
+	if _, isLive := log.CopyVerifier().FindLiveGrant(position); !isLive {
+		return fmt.Errorf("grant %d has ended", position)
+	}
+	return nil
+}

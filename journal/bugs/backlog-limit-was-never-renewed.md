@@ -11,3 +11,6 @@
 **Test.** `TestLimitOfBacklogsIsRenewed`.
 
 **Cost.** A faulty peer that misstates the size of its pool can cause `not_ready` for 30 s in each hour.
+
+**Still open.** The limit trades two faults, since a node cannot tell a slow peer from one that misstates its size: `TestPeerThatMisstatesItsPoolSizeStopsNoShard` and `TestEntriesWaitForASlowPeerBeyondTheLimitOfBacklogs`.
+`TestEntriesWaitForTheSecondPageOfASmallerPool` shows the page of known revocations. Waiting for that page's successors would bring back the slow node's outage. A fix needs a peer to send only what the other lacks, which was not attempted.

@@ -14,3 +14,5 @@ Many brokers together could still fill the rest, with 64 entries in each shard. 
 **Tests.** `TestBrokerCannotFillThePool`, `TestManyBrokersLeaveRoomInThePoolForAnOperator`.
 
 **Cost.** Beyond 64 MiB a busy broker, and beyond 96 MiB any broker, must revoke in single shards or by position. `status` reports a pool that operators have filled.
+
+**Still open.** Operators can fill the pool: `TestPoolThatOperatorsFilledPassesOnARevocation`.

@@ -13,3 +13,5 @@ and leaves it if the source has never had that holder. Repeating the interrupted
 
 **Cost.** One more lookup for each copied grant. Two simultaneous commands can give a key two equal grants, as before. Only a repeat with the same source cleans up after an interrupted copy.
 If two sources disagree on a holder, the one in which its grant has ended still revokes the other's pending copy.
+
+**Still open.** `TestCopyKeepsAPendingCopyFromASourceThatDisagrees` shows the last case. A pending copy does not record its source, so the command takes it for its own interrupted one.

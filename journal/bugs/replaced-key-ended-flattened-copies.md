@@ -13,4 +13,7 @@
 **Cost.** That key gets `invalid_key` until the copies or the broker's grant have ended.
 
 **Still open.** Where the broker has no grant, the shard cannot tell its stolen key under another broker from the sub-broker whose copies it holds. Omitting such former keys would leave real copies live,
-and asking the other shards would make a revocation wait for them. `TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker` is the expected failure. A grant that the key got before this fix also keeps the old effect.
+and asking the other shards would make a revocation wait for them. `TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker` is the expected failure.
+
+A second grant from the operator has the same effect if the key got it before this fix or before its replacement (`TestRevocationOfASecondGrantDoesNotEndTheCopiesOfItsBroker`).
+No admission rule can close that: a renewal is such a grant too, and a revocation from another shard passes no admission. It needs a new verdict, which was not attempted.

@@ -7,5 +7,5 @@ If the signer's rotation is only in another shard, or a flattened copy's link is
 
 **What a fix needs.** For a replaced signer none is possible. The other two need an entry that proves another shard's rotation against its replica sets, which was not attempted.
 
-**Tests.** `TestStatusReportsARevocationWhoseSignerWasReplaced` and `TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard` each have an expected failure.
+**Tests.** `TestStatusReportsARevocationWhoseSignerWasReplaced`, `TestStatusNamesAGrantWhoseShardLacksTheSignersRotation` and `TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard` each have an expected failure.
 Grants from feature level 1 that a revocation misses before the backfill end with that backfill, and `status` fails until then.

@@ -24,7 +24,7 @@ The TypeScript verifier also accepted a second fact with one grant's former keys
 | The operator signs the facts after the split | A killed command would leave the port pending. |
 | The country's replica keys in the port's genesis | A move before the split would strand the port. |
 
-**What no fix can reach.** Until an older shard's log has its final backfill, its verdicts are the released ones, and its leader chooses what precedes that entry. An audit finds a false key there.
+**What no fix can reach.** Until an older shard's log has its final backfill, its verdicts are the released ones, and its leader chooses what precedes that entry. `TestLeaderCannotEndAGrantByInventingItsIssuerKeyBeforeTheFinalBackfill` is the expected failure. An audit finds a false key there.
 It cannot find an omitted issuer key, because no record says that a grant is a copy. A port's majority can still sign an import under an invented head; consumers from the genesis and audits refuse that.
 
 **Not covered.** From reading, a replica that starts from a peer's checkpoint sees no start of the import, and takes that state's grants until its backfill. That holds for every shard, and is among the [suspected faults](../suspected-faults.md).

@@ -143,6 +143,10 @@ func TestStrangersPendingCopyDoesNotFailARotation(t *testing.T) {
 	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("successor").GetPublicKey().DerivePendingKey().String(), "--subject", "scanner", "--allow", "append").RequireExitCode(t, 0)
 	f.MustRun("", "rotate", "nl/rtm", "--public-key", f.getKey("successor"), "--new-public-key", f.getKey("third"))
 	f.appendEvent("third", "nl/rtm")
+
+	f.runAs("stranger", "grant", "nl/rtm", "--public-key", f.getSigner("third").GetPublicKey().DerivePendingKey().String(), "--subject", "other", "--allow", "append").RequireExitCode(t, 0)
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("third"), "--new-public-key", f.getKey("fourth"))
+	f.appendEvent("fourth", "nl/rtm")
 }
 
 func TestPendingCopyOfAnIssuerInAnotherShardFailsARotation(t *testing.T) {
@@ -164,6 +168,7 @@ func TestStatusNamesAGrantWhoseShardLacksTheSignersRotation(t *testing.T) {
 	harness.WaitUntil(t, "status names the live grant", func() bool {
 		return strings.Contains(f.Run("", "status").Stdout, fmt.Sprintf("grants [%d] of nl/rtm are live", position))
 	})
+	testutil.ExpectFailure(t, "the grant is live", f.checkNoLiveGrant("stolen", "nl/rtm"))
 	f.MustRun("", "revoke", "nl/rtm", "--grant", fmt.Sprint(position))
 	f.MustRun("", "status", "--wait")
 }

@@ -385,6 +385,16 @@ func TestCopyKeepsThePendingCopyOfAConcurrentOne(t *testing.T) {
 	f.appendEvent("paused", "nl/rtm")
 }
 
+func TestCopyKeepsAPendingCopyFromASourceThatDisagrees(t *testing.T) {
+	f := startFixture(t)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "revoke", "nl/ams", "--grant", fmt.Sprint(f.issueGrant("admin", "nl/ams", "paused", "append")))
+	f.issueGrant("admin", "nl/ams", "other", "append")
+	pending := f.issuePendingCopy("paused")
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl/ams")
+	testutil.ExpectFailure(t, string(entry.CodeInvalidTarget), f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err)
+}
+
 func TestCopyKeepsAPendingCopyFromAnotherSource(t *testing.T) {
 	f := startFixture(t)
 	f.MustRun("", "shard", "create", "nl/ams")

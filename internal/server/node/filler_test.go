@@ -1,10 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation(t *testing.T) {
@@ -30,4 +32,11 @@ func TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation(t *testing.T)
 	requireValue(admin.sendUntilSaved(filler))(t)
 	requireValue(admin.sendUntilSaved(revocation))(t)
 	requireRefusal(t, requireValue(sendEntries(node, testShard, signFiller()))(t)[0], entry.CodeOverloaded)
+
+	admin.sequence--
+	var err error
+	if result := requireValue(sendEntries(node, testShard, admin.signEntry(entry.Entry{Kind: entry.KindEvents})))(t)[0]; result.Error.GetCode() != string(entry.CodeOverloaded) {
+		err = fmt.Errorf("a filler without the continues flag, which precedes no revocation, has the outcome %s", result.Outcome)
+	}
+	testutil.ExpectFailure(t, "has the outcome OUTCOME_SAVED", err)
 }

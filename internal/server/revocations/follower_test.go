@@ -1,6 +1,7 @@
 package revocations
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -119,5 +120,41 @@ func TestLimitOfBacklogsIsRenewed(t *testing.T) {
 			follower.EndBacklog()
 			time.Sleep(time.Hour)
 		}
+	})
+}
+
+// checkEntriesWait fails if the shard takes entries.
+func (f *backlogFixture) checkEntriesWait() error {
+	if _, err := f.tracker.ListPrerequisites(f.log.CopyVerifier(), 0); err == nil {
+		return errors.New("the shard takes entries")
+	}
+	return nil
+}
+
+func TestEntriesWaitForTheSecondPageOfASmallerPool(t *testing.T) {
+	f := newBacklogFixture(t)
+	addEntries(f.pool, f.encodings[0], f.encodings[2], f.encodings[3])
+	NewFollower(f.pool).AddPage(f.buildPage(0, 1, 2))
+	testutil.ExpectFailure(t, "the shard takes entries", f.checkEntriesWait())
+}
+
+func TestEntriesWaitForASlowPeerBeyondTheLimitOfBacklogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBacklogFixture(t)
+		follower := NewFollower(f.pool)
+		follower.AddPage(f.buildPage(0, 1, 6))
+		time.Sleep(maxBacklogDuration + time.Second)
+		follower.AddPage(f.buildPage(1, 2, 6))
+		testutil.ExpectFailure(t, "the shard takes entries", f.checkEntriesWait())
+	})
+}
+
+func TestPeerThatMisstatesItsPoolSizeStopsNoShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBacklogFixture(t)
+		addEntries(f.pool, f.encodings...)
+		NewFollower(f.pool).AddPage(f.buildPage(0, 6, 1000))
+		_, err := f.tracker.ListPrerequisites(f.log.CopyVerifier(), 0)
+		testutil.ExpectFailure(t, string(entry.CodeNotReady), err)
 	})
 }

@@ -1,12 +1,14 @@
 package revocations
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -34,4 +36,15 @@ func TestManyBrokersLeaveRoomInThePoolForAnOperator(t *testing.T) {
 			t.Fatalf("the pool lacks the revocation under grant %d, whose admission has the error %v", signer.Grant, err)
 		}
 	}
+}
+
+func TestPoolThatOperatorsFilledPassesOnARevocation(t *testing.T) {
+	log := logtest.NewCountry(t, "nl").CreateShard("nl")
+	pool, stolenKey := NewPool(log.Country.Registry.ID), logtest.NewSigner("stolen").GetPublicKey()
+	pool.byteCount = maxPoolBytes
+	var err error
+	if addEntries(pool, log.Admin.SignRevocation(stolenKey).Encode()); len(pool.ListRevocationsOf(stolenKey)) == 0 {
+		err = errors.New("the pool lacks the revocation")
+	}
+	testutil.ExpectFailure(t, "the pool lacks the revocation", err)
 }
