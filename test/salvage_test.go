@@ -184,17 +184,49 @@ func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) 
 	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store", "nl/rtm", "--head", headPath)
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
-	waitForProblem(t, cluster, "save this disk and replace it")
-	if result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s"); result.ExitCode == 0 {
-		t.Fatalf("expected a failure: %s", result)
+	waitForErasureInQuarantine(t, cluster, payload)
+	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(damagedKey)) {
+		t.Error("the quarantine lacks the salvaged records")
 	}
-	var err error
-	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records"))) {
-		if bytes.Contains(testutil.Must(os.ReadFile(path)), []byte(payload)) {
-			err = fmt.Errorf("%s keeps the erased payload", path)
-		}
+	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
+	cluster.MustRun("", "status", "nl/rtm", "--wait")
+}
+
+func getQuarantinePath(process *devcluster.Process) string {
+	return filepath.Join(process.DataDirectory, "storage", storage.QuarantineDirectory)
+}
+
+// waitForErasureInQuarantine runs compact until it names the first node's quarantine, which then lacks payload.
+func waitForErasureInQuarantine(t *testing.T, cluster *harness.Cluster, payload string) {
+	t.Helper()
+	quarantine := getQuarantinePath(cluster.Nodes[0])
+	harness.WaitUntil(t, "compact names the quarantine, and has erased its event", func() bool {
+		result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s")
+		return result.ExitCode != 0 && strings.Contains(result.Stderr, quarantine) && !hasFileWithText(t, quarantine, payload)
+	})
+}
+
+func TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.MustRun(`{"key":"erased","type":"gate_in"}`, "append", "nl/rtm")
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	for _, key := range []string{"erased", "kept"} {
+		cluster.MustRun(fmt.Sprintf(`{"key":%q,"type":"gate_in","payload":"%[1]s-payload"}`, key), "append", "nl/rtm")
 	}
-	testutil.ExpectFailure(t, "keeps the erased payload", err)
+	damageLastReplica(t, cluster)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=2", "nl/rtm")
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=2")
+	quarantine := getQuarantinePath(cluster.Nodes[0])
+	if paths := testutil.Must(filepath.Glob(filepath.Join(quarantine, "*"))); len(paths) != 1 || !hasFileWithText(t, quarantine, "erased-payload") {
+		t.Fatalf("the quarantine has %v, expected one copy of the records after position 2", paths)
+	}
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	waitForErasureInQuarantine(t, cluster, "erased-payload")
+	if !hasFileWithText(t, quarantine, "kept-payload") {
+		t.Error("the quarantine lacks the event that is not erased")
+	}
 }
 
 // corruptRecordsOfKey invalidates the checksum of each record with key on process, which must be stopped.
@@ -485,7 +517,7 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	}
 }
 
-// requireNoSalvagedRecords requires that the first node has deleted the record that corruptRecordsOfKey made of damagedEvent, and that compact finishes.
+// requireNoSalvagedRecords requires that only the first node's quarantine has the record that corruptRecordsOfKey made of damagedEvent, and that compact finishes without it.
 func requireNoSalvagedRecords(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records"))) {
@@ -493,6 +525,10 @@ func requireNoSalvagedRecords(t *testing.T, cluster *harness.Cluster) {
 			t.Fatalf("%s still holds the damaged record", path)
 		}
 	}
+	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(damagedKey)) {
+		t.Fatal("the quarantine lacks the damaged record")
+	}
+	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
 	cluster.MustRun("", "compact", "nl/rtm")
 }
 

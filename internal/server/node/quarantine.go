@@ -31,7 +31,7 @@ func (n *Node) runAbandonmentChecks(ctx context.Context) error {
 			if hosted.GetName().IsRegistry() {
 				isAbandoned = n.isRegistryReplicaAbandoned
 			}
-			if !n.health.hasProblem(problemDiskFull) && hosted.GetApplied().Position > 0 && (canQuarantine || isAbandoned(ctx, hosted)) {
+			if !n.health.hasProblem(problemDiskFull) && hosted.getLastStoredPosition() > 0 && (canQuarantine || isAbandoned(ctx, hosted)) {
 				hosted.hasDiverged.Store(canQuarantine)
 				hosted.needsQuarantine.Store(true)
 				n.salvageRequests.Notify()
@@ -42,11 +42,16 @@ func (n *Node) runAbandonmentChecks(ctx context.Context) error {
 	return nil
 }
 
+// getLastStoredPosition includes the records that a salvage has set aside.
+func (h *hostedShard) getLastStoredPosition() uint64 {
+	return max(h.GetApplied().Position, h.GetStore().GetSalvagedPosition())
+}
+
 // isRegistryReplicaAbandoned compares hosted with the node's verified copy.
 func (n *Node) isRegistryReplicaAbandoned(_ context.Context, hosted *hostedShard) bool {
 	// In this order, the replica's epoch covers applied.
 	version, applied := n.registry.GetVersion(), hosted.GetApplied()
-	if hosted.GetEpochNumber() >= version.GetEpochNumber() {
+	if applied.Position == 0 || hosted.GetEpochNumber() >= version.GetEpochNumber() {
 		return false
 	}
 	chainHash, err := n.registry.GetStore().GetChainHash(min(applied.Position, version.Size))
@@ -70,8 +75,10 @@ func (n *Node) isDataReplicaAbandoned(ctx context.Context, hosted *hostedShard) 
 		if status.GetEpoch() <= hosted.GetEpochNumber() || status.Leader == "" || !hasIntactHistory(status) {
 			continue
 		}
-		if status.Position < applied.Position {
-			contradictionCount++ // hosted would have applied that epoch's record
+		if status.Position < hosted.getLastStoredPosition() {
+			contradictionCount++ // hosted would have applied that epoch's record, or cannot join below its salvaged records
+		} else if applied.Position == 0 {
+			continue
 		} else if _, divergence := n.countMatchingReplicas(ctx, name, applied, []entry.Node{peer}); divergence != nil {
 			contradictionCount++
 		}
@@ -92,7 +99,7 @@ func (f *registryFollower) quarantineShards() error {
 				listedName = registrycopy.ForkedCopyName
 			}
 		}
-		f.logger.Warn(reason+", which moves to the quarantine", "shard", hosted.GetName(), "position", hosted.GetApplied().Position)
+		f.logger.Warn(reason+", which moves to the quarantine", "shard", hosted.GetName(), "position", hosted.getLastStoredPosition())
 		// The empty replica must not found its shard again.
 		if identity := f.env.Log.GetIdentity(); identity.HasFoundingFloor() {
 			definition, _ := f.version.GetShard(hosted.GetName())

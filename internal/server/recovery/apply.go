@@ -37,8 +37,17 @@ func Apply(ctx context.Context, plan *Plan, store *storage.ShardStore, target Re
 		return err
 	}
 	log := local.chain.log
-	if err := applyRepairs(ctx, log, local.Repairs, lastTombstone); err != nil || plan.KeepsLog() {
+	if err := applyRepairs(ctx, log, local.Repairs, lastTombstone); err != nil {
 		return err
+	}
+	// Each later step can delete the salvaged records that plan gives up.
+	if plan.DiscardedPosition > 0 {
+		if err := store.QuarantineSalvagedRecords(ctx, plan.Position); err != nil {
+			return err
+		}
+	}
+	if plan.KeepsLog() {
+		return nil
 	}
 	if plan.Base == BaseIntactPrefix {
 		// A salvage would prefer the records of an earlier one, which the prefix has used.

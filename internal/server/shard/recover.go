@@ -130,7 +130,7 @@ func (s *Runner) reviewPlan(plan *replica.RecoveryPlan, request replica.Recovery
 	return review, applied.GetVerifier(), err
 }
 
-// discardAcceptedLoss deletes the salvaged records whose loss plan has accepted. No erasure reaches them, and a later salvage
+// discardAcceptedLoss deletes the salvaged records whose loss plan has accepted, and which the quarantine has. A later salvage
 // would prefer them to the new history. It must precede the resumption, after which nothing on the disk shows that acceptance.
 func (s *Runner) discardAcceptedLoss(plan *recovery.Plan) error {
 	position := s.store.GetSalvagedPosition()

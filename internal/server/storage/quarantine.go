@@ -32,10 +32,14 @@ func (s *Store) QuarantineShard(name, listedName entry.ShardName) error {
 		if err != nil {
 			return nil, err
 		}
-		target := fmt.Sprintf("%s/%s+%016x", QuarantineDirectory, path.Base(getShardDirectory(listedName)), rand.Uint64())
+		target := newQuarantinePath(listedName)
 		return nil, errors.Join(s.files.Rename(directory, target), syncParent(s.files, target), syncParent(s.files, directory))
 	})
 	return err
+}
+
+func newQuarantinePath(name entry.ShardName) string {
+	return fmt.Sprintf("%s/%s+%016x", QuarantineDirectory, path.Base(getShardDirectory(name)), rand.Uint64())
 }
 
 // ListQuarantinedShards maps each subdirectory of QuarantineDirectory to the name of its shard.

@@ -84,6 +84,8 @@ type ShardStore struct {
 	log      *recordLog
 	prefix   *recordLog // may be nil
 	isClosed bool
+	// quarantinedAfter maps a salvaged log to the position above which the quarantine has a copy of it. syncMutex guards it.
+	quarantinedAfter map[uint64]uint64
 }
 
 func newShard(store *Store, name entry.ShardName, shardID entry.Hash) *ShardStore {
