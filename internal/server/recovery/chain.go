@@ -47,6 +47,8 @@ type chain struct {
 	orders [][]*source
 	// repairs are those that the walk in progress has found.
 	repairs []Repair
+	// signers, unless nil, observes each record that the chain reads.
+	signers *storage.SignerFinder
 }
 
 func newChain(log *storage.StoredLog, last batch.Anchor, sources []*source) *chain {
@@ -103,6 +105,9 @@ func (c *chain) readSpan(ctx context.Context, start cursor, order []*source) (sp
 		record, used, isFound := c.findRecord(ctx, &result.end, frame, order)
 		if !isFound {
 			break
+		}
+		if c.signers != nil {
+			c.signers.ObserveRecord(&record)
 		}
 		result.end.addRecord(&record, c.frames.ComputeChainHash(result.end.ChainHash, &record))
 		result.link, result.needsRepair = compareHashes(frame.RowHash, result.end.ChainHash), result.needsRepair || used != nil || !frame.IsServed

@@ -241,7 +241,7 @@ func (c *collector) collectSalvagedRecords(ctx context.Context) *SalvagedRecords
 }
 
 // newChain returns the chain of log with all sources. otherLog, which may be nil, is one of them.
-func (c *collector) newChain(log, otherLog *storage.StoredLog, last batch.Anchor) *chain {
+func (c *collector) newChain(log, otherLog *storage.StoredLog, last batch.Anchor) (created *chain) {
 	copies := slices.Clone(c.Peers)
 	if c.RegistryCopy != nil {
 		copies = append(copies, c.RegistryCopy.Records)
@@ -255,10 +255,15 @@ func (c *collector) newChain(log, otherLog *storage.StoredLog, last batch.Anchor
 	}
 	objects, _ := c.getObjects() // addExtensions reports a failure.
 	sources = slices.Concat(sources, listObjectSources(log, objects), listGenesisSources(log, c.Genesis))
+	signers := log.NewSignerFinder()
+	sources = append(sources, newSignerSource(signers))
 	if c.ListProposed != nil {
-		return newChainWithProposals(c.Store, log, last, sources, c.ListProposed)
+		created = newChainWithProposals(c.Store, log, last, sources, c.ListProposed)
+	} else {
+		created = newChain(log, last, sources)
 	}
-	return newChain(log, last, sources)
+	created.signers = signers
+	return created
 }
 
 func (c *collector) findPrefix(ctx context.Context, local *chain) (prefix Prefix, err error) {

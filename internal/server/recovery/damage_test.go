@@ -141,6 +141,29 @@ func TestRecoveryKeepsEveryRecordThatAPairOfDamagedFilesLeaves(t *testing.T) {
 	}
 }
 
+func TestRecoveryTakesLostPublicKeysFromEarlierRecords(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), 10)
+	granted, rotated := history.AddWriter("granted", entry.PermissionAppend), history.AddWriter("rotated", entry.PermissionAppend)
+	history.Admin.Rotate(rotated, logtest.NewSigner("successor"))
+	appendEventsThrough(history, 70)
+	granted.AppendEvent("scan", "key", "")
+	rotated.AppendEvent("scan", "key", "")
+	intact := newTestNode(t, appendEventsThrough(history, lastPosition), lastPosition)
+	for _, hasState := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasState=", hasState), func(t *testing.T) {
+			t.Parallel()
+			n := intact.cloneDisk(t)
+			if n.changeFiles(".signers", deleteFile); !hasState {
+				n.changeFiles("state", deleteFile)
+			}
+			n.start()
+			n.requireRecovery(giveHead(history, 5), history, lastPosition)
+			n.requireRecords(lastPosition)
+		})
+	}
+}
+
 func TestCopyOfAPeerRepairsEachDamagedFile(t *testing.T) {
 	t.Parallel()
 	intact := newTestNode(t, newErasedHistory(t), lastPosition)

@@ -44,6 +44,18 @@ func newCopySource(log *storage.StoredLog, copied batch.Copy) *source {
 	return newPageSource(log, copied.String(), log.AddSignerFallback(newPageReader(copied)))
 }
 
+// newSignerSource remembers no missing position, unlike newPageSource, because signers finds more keys as the chain advances.
+func newSignerSource(signers *storage.SignerFinder) *source {
+	read := batch.PageSource(signers.ReadPage)
+	return &source{name: "the public keys of earlier records", read: read, findRecord: func(ctx context.Context, _ *cursor, frame storage.Frame) (entry.Record, bool) {
+		records, err := read.FetchRecords(ctx, frame.Position, frame.Position)
+		if err != nil {
+			return entry.Record{}, false
+		}
+		return records[0], true
+	}}
+}
+
 func newPageReader(copied batch.Copy) batch.PageSource {
 	return (&batch.Copies{List: []batch.Copy{copied}}).ReadPage
 }

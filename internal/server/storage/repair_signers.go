@@ -19,7 +19,7 @@ const maxSignerFetchCount = 8
 
 // addSignerFallback returns a source for a repair that also has the records that source lacks, if only their
 // public key is damaged in l. Like those of source, they are unverified. searchesAuthority also takes that key from
-// l's own records. A recovery must not, because the result changes as those are repaired, and its plan is final.
+// l's own records. A recovery uses a SignerFinder instead, because this result changes as those are repaired, and its plan is final.
 func (l *recordLog) addSignerFallback(source batch.PageSource, searchesAuthority bool) batch.PageSource {
 	return func(ctx context.Context, from, to uint64, accept func(batch.Page) error) error {
 		err := source(ctx, from, to, accept)
@@ -34,7 +34,7 @@ func (l *recordLog) addSignerFallback(source batch.PageSource, searchesAuthority
 		record, isRebuilt := l.rebuildWithFetchedSigner(ctx, source, &frame, others)
 		// An intact record with the same signer number shows that the damage is not in the key.
 		if !isRebuilt && searchesAuthority && !slices.ContainsFunc(others, func(other uint64) bool { _, err := l.getRecord(other); return err == nil }) {
-			record, isRebuilt = l.rebuildWithAuthorizedSigner(ctx, &frame)
+			record, isRebuilt = l.codec.searchSigner(&frame, l.scanAuthorityOf(ctx, &frame))
 		}
 		if !isRebuilt {
 			return err
@@ -73,14 +73,14 @@ func (l *recordLog) rebuildWithFetchedSigner(ctx context.Context, source batch.P
 	return entry.Record{}, false
 }
 
-// rebuildWithAuthorizedSigner is rebuildWithFetchedSigner for the public keys in the entries of scanAuthorityOf.
+// searchSigner is completeFrame for the public keys in entries.
 // Each kind encodes those as plain bytes, so it tries every offset.
-func (l *recordLog) rebuildWithAuthorizedSigner(ctx context.Context, frame *storedRecord) (_ entry.Record, isRebuilt bool) {
-	checksumWithoutKey, expectedChecksum := l.codec.computeFrameChecksum(frame.Position, frame.slot[:frame.frameBytes], nil), binary.BigEndian.Uint32(frame.slot)
-	for data := range l.scanAuthorityOf(ctx, frame) {
+func (c *segmentCodec) searchSigner(frame *storedRecord, entries iter.Seq[[]byte]) (_ entry.Record, isRebuilt bool) {
+	checksumWithoutKey, expectedChecksum := c.computeFrameChecksum(frame.Position, frame.slot[:frame.frameBytes], nil), binary.BigEndian.Uint32(frame.slot)
+	for data := range entries {
 		for ; len(data) >= signerBytes; data = data[1:] {
 			if crc32.Update(checksumWithoutKey, castagnoli, data[:signerBytes]) == expectedChecksum {
-				return l.codec.completeFrame(frame, data[:signerBytes])
+				return c.completeFrame(frame, data[:signerBytes])
 			}
 		}
 	}
