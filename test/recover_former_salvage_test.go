@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,5 +47,31 @@ func TestSalvagedFormerReplicaKeepsRecordsThatARecoveryGaveUp(t *testing.T) {
 	f.MustRun("", "erase", "nl/rtm", "--key", "abandoned")
 	if result := f.Run("", "compact", "nl/rtm", "--timeout", "3s"); result.ExitCode == 0 && hasRecords() {
 		t.Fatalf("compact succeeded while the former replica holds erased content: %s", result)
+	}
+}
+
+func TestErasureReachesTheSalvagedRecordsOfAFormerReplica(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixture(t)
+	shardID := testutil.Must(f.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
+	for _, key := range []string{"erased", "kept"} {
+		f.MustRun(fmt.Sprintf(`{"key":%q,"type":"scanned","payload":"%[1]s-payload"}`, key), "append", "nl/rtm")
+	}
+	f.loseSuccessors(t)
+	f.outgoing.Stop()
+	wipeNodes(t, f.lagging)
+	f.MustStart(f.current, f.lagging, f.incoming)
+	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
+	f.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	salvageStore(t, f.outgoing, shardID)
+	// The write-ahead log would refill the store.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(f.outgoing.DataDirectory, "wal")))
+	f.MustStart(f.outgoing)
+	harness.WaitUntil(t, "the former replica has erased the event", func() bool {
+		result := f.Run("", "compact", "nl/rtm", "--timeout", "2s")
+		return strings.Contains(result.Stderr, getQuarantinePath(f.outgoing)) && !hasFileWithText(t, f.outgoing.DataDirectory, "erased-payload")
+	})
+	if !hasFileWithText(t, getQuarantinePath(f.outgoing), "kept-payload") {
+		t.Error("the quarantine lacks the event that is not erased")
 	}
 }

@@ -227,6 +227,15 @@ func TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine(t *testing.T
 	if !hasFileWithText(t, quarantine, "kept-payload") {
 		t.Error("the quarantine lacks the event that is not erased")
 	}
+
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", damagedKey)
+	waitForErasureInQuarantine(t, cluster, "erased-payload")
+	var err error
+	if hasFileWithText(t, quarantine, strings.ToUpper(damagedKey)) {
+		err = errors.New("the quarantine keeps the damaged record of an erased key")
+	}
+	testutil.ExpectFailure(t, "keeps the damaged record", err)
 }
 
 // corruptRecordsOfKey invalidates the checksum of each record with key on process, which must be stopped.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +31,27 @@ func TestCompactNamesAReplacedStoreUntilItIsEmpty(t *testing.T) {
 	requireOutput(t, cluster.Run("", "compact", shard).RequireExitCode(t, 3), second+", which cannot be checked")
 	replaceStore(t, second)
 	cluster.MustRun("", "compact", shard)
+}
+
+func TestCompactNamesAStoreThatWasReplacedBeforeNodesRecordedTheirStores(t *testing.T) {
+	t.Parallel()
+	parent := t.TempDir()
+	original, duplicate := filepath.Join(parent, "nl"), filepath.Join(parent, "copy")
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + parent})
+	process := cluster.Nodes[0]
+	cluster.MustRun(oldEvents, "append", shard)
+	cluster.MustRun("", "compact", "nl/*")
+	process.Stop()
+	testutil.RequireNoError(t, os.CopyFS(duplicate, os.DirFS(original)))
+	// An earlier release has no such directory.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(process.DataDirectory, "object-stores")))
+	restartWithConfig(t, cluster, process, func(config *node.Config) { config.ObjectStore = "file://" + duplicate })
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	var err error
+	if cluster.Run("", "compact", shard).ExitCode == 0 {
+		err = errors.New("compact has passed over the former store")
+	}
+	testutil.ExpectFailure(t, "passed over the former store", err)
 }
 
 func TestCompactTellsAnotherURLOfTheOnlyStoreFromACopyOfIt(t *testing.T) {

@@ -58,4 +58,9 @@ func TestRestoreAndRecoverNameAStoredPortThatTheStoredRegistryLacks(t *testing.T
 	harness.WaitUntil(t, "the country resumes", func() bool {
 		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(cluster.Nodes[0].DataDirectory, "heads"), acceptance).ExitCode == 0
 	})
+	var err error
+	if result := cluster.Run("", "read", "nl/ams"); result.ExitCode != 0 {
+		err = fmt.Errorf("the port's stored receipts are not served: %s", result)
+	}
+	testutil.ExpectFailure(t, "unknown_shard", err)
 }

@@ -74,6 +74,9 @@ func (n *Node) eraseAbandoned(ctx context.Context, hosted *hostedShard) (uint64,
 	} else if !isConfirmed {
 		return 0, errors.New("no majority confirms the head of the recovered shard")
 	}
+	if err := n.quarantineSalvagedRecords(ctx, hosted); err != nil {
+		return 0, err
+	}
 	position, after := hosted.GetApplied().Position, uint64(0)
 	if progress.position == position {
 		// A further recovery may have replaced the tombstones that were applied.
@@ -103,6 +106,23 @@ func (n *Node) eraseAbandoned(ctx context.Context, hosted *hostedShard) (uint64,
 		return 0, errors.New("it has records that a salvage has set aside; save its disk and replace it")
 	}
 	return head.Size, nil
+}
+
+// quarantineSalvagedRecords moves the set-aside records of a former replica to the quarantine, whose erasure needs no index.
+func (n *Node) quarantineSalvagedRecords(ctx context.Context, hosted *hostedShard) error {
+	store := hosted.GetStore()
+	if store.GetSalvagedPosition() == 0 {
+		return nil
+	}
+	if _, err := n.listIntactSuccessors(ctx, hosted.GetName()); err != nil {
+		return err
+	}
+	if err := store.QuarantineSalvagedRecords(ctx, 0); err != nil {
+		return err
+	}
+	err := store.DiscardSalvagedRecords()
+	n.eraseQuarantine(ctx, hosted.GetName())
+	return err
 }
 
 // listIntactSuccessors fails unless a majority of a shard's replicas has its whole history. Until then

@@ -112,6 +112,7 @@ func (s *adminService) compactReplica(ctx context.Context, name string, minPosit
 		if err := (*Node)(s).checkUnlistedShards(); err != nil {
 			return 0, err
 		}
+		(*Node)(s).eraseQuarantine(ctx, parsed)
 		hosted := s.shards.Load().byName[parsed]
 		if hosted == nil || !hosted.abandoned.isDiverged.Load() {
 			return minPosition, (*Node)(s).confirmDeletion(ctx, definition)

@@ -299,6 +299,23 @@ func TestRestoreReadsTheSegmentThatHasReplacedATailTooLargeForMemory(t *testing.
 	}
 }
 
+func TestRestoreReadsALargeTailWhoseEventIsErasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	history := newArchivedHistory(t)
+	history.Admin.AppendEvent("scan", "erased meanwhile", "content")
+	bucket := archiveHistory(t, uploadHistories(t), history)
+	n := startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket))
+	stored := testutil.Must(FindStoredHistory(t.Context(), history.Country.GetRegistry(), history.Name, n.shard, nil))
+	stored.tail.readPage = func(context.Context, uint64, uint64, func(batch.Page) error) error { return fs.ErrNotExist }
+	history.Admin.EraseKey("erased meanwhile")
+	uploaded := uploadHistories(t, appendEventsThrough(history, archivedPosition+segmentLength))
+	for _, object := range testutil.Must(uploaded.List(t.Context(), "shards/")) {
+		testutil.RequireNoError(t, bucket.PutMarker(t.Context(), object.Name, testutil.Must(uploaded.ReadRange(t.Context(), object.Name, 0, object.Size))))
+	}
+	_, err := stored.Install(t.Context(), n.shard)
+	testutil.ExpectFailure(t, "has no tombstone that covers it", err)
+}
+
 func TestRestoreIgnoresAnEarlierStartThatALostSegmentFollows(t *testing.T) {
 	t.Parallel()
 	history := newArchivedHistory(t)
