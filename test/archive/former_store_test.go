@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -52,6 +53,32 @@ func TestCompactNamesAStoreThatWasReplacedBeforeNodesRecordedTheirStores(t *test
 		err = errors.New("compact has passed over the former store")
 	}
 	testutil.ExpectFailure(t, "passed over the former store", err)
+}
+
+func TestStatusDoesNotAdviseEmptyingTheStoreWhileItsNewMountPointIsEmpty(t *testing.T) {
+	t.Parallel()
+	parent := t.TempDir()
+	original, mountPoint := filepath.Join(parent, "nl"), filepath.Join(parent, "mount")
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + parent})
+	process := cluster.Nodes[0]
+	cluster.MustRun(oldEvents, "append", shard)
+	cluster.MustRun("", "compact", "nl/*")
+	process.Stop()
+	testutil.RequireNoError(t, os.Mkdir(mountPoint, 0o700))
+	config := testutil.Must(node.LoadConfig(getConfigPath(process)))
+	config.ObjectStore = "file://" + mountPoint
+	testutil.RequireNoError(t, fileutil.WriteJSON(getConfigPath(process), config, 0o600))
+	cluster.MustStart(process)
+	hasProblem := func() bool {
+		status := cluster.Run("", "status", shard).Stdout
+		if strings.Contains(status, "which keeps") {
+			t.Fatalf("status takes the only store for a former one: %s", status)
+		}
+		return strings.Contains(status, "cannot be compared")
+	}
+	harness.WaitUntil(t, "status reports the failed comparison", hasProblem)
+	testutil.RequireNoError(t, errors.Join(os.Remove(mountPoint), os.Symlink(original, mountPoint)))
+	harness.WaitUntil(t, "the node has repeated the comparison", func() bool { return !hasProblem() })
 }
 
 func TestCompactTellsAnotherURLOfTheOnlyStoreFromACopyOfIt(t *testing.T) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -22,6 +23,9 @@ import (
 
 // usedStoresDirectory, in the data directory, has a file with the URL of each object store that the node could change.
 const usedStoresDirectory = "object-stores"
+
+// errConfiguredStoreUnread means that a former store may be a configured one under another URL.
+var errConfiguredStoreUnread = errors.New("a configured object store cannot be read")
 
 func (n *Node) getUsedStorePath(storeURL string) string {
 	hash := sha256.Sum256([]byte(objectstore.GetLocation(storeURL)))
@@ -58,15 +62,17 @@ func (n *Node) listFormerStores() (paths []string, _ error) {
 }
 
 // runFormerStoreChecks reports the former stores that keep records. It lists them as often as the replicas compact,
-// and when an operator has deleted one's file.
+// when an operator has deleted one's file, and until the configured stores can be read.
 func (n *Node) runFormerStoreChecks(ctx context.Context) error {
 	var checkedPaths []string
 	var checkedAt time.Time
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, objectRecheckInterval) {
 		paths, err := n.listFormerStores()
 		if !slices.Equal(paths, checkedPaths) || time.Since(checkedAt) > time.Duration(n.config.ErasureDeadline)/compaction.CyclesPerDeadline {
-			n.health.recordProblem(n.logger, problemStoreReplaced, n.checkFormerStores(ctx, storage.ShardsDirectory+"/", storage.TailsDirectory+"/"))
-			checkedPaths, checkedAt = paths, time.Now()
+			problem := n.checkFormerStores(ctx, storage.ShardsDirectory+"/", storage.TailsDirectory+"/")
+			if n.health.recordProblem(n.logger, problemStoreReplaced, problem); !errors.Is(problem, errConfiguredStoreUnread) {
+				checkedPaths, checkedAt = paths, time.Now()
+			}
 		}
 		// Only a restart changes the configuration.
 		if len(paths) == 0 && err == nil {
@@ -100,11 +106,14 @@ func (n *Node) checkFormerStores(ctx context.Context, prefixes ...string) error 
 		name, findErr := n.findFormerObject(ctx, storeURL, prefixes)
 		switch {
 		case errors.Is(readErr, fs.ErrNotExist):
+		case errors.Is(findErr, errConfiguredStoreUnread):
+			return fmt.Errorf("the former object store %s cannot be compared, because %w", objectstore.GetLocation(storeURL), findErr)
 		case readErr != nil || findErr != nil:
 			return fmt.Errorf("no erasure reaches the former object store %s, which cannot be checked (%w); if it is lost or empty, or is a configured store under another URL, delete %s",
 				objectstore.GetLocation(storeURL), errors.Join(readErr, findErr), path)
 		case name != "":
-			return fmt.Errorf("no erasure reaches the former object store %s, which keeps %s; once the configured stores are complete, empty it, and delete %s", objectstore.GetLocation(storeURL), name, path)
+			return fmt.Errorf("no erasure reaches the former object store %s, which keeps %s; if another cluster uses it, as when this disk is a copy, only delete %s; "+
+				"otherwise, once the configured stores are complete, empty it, and delete that file", objectstore.GetLocation(storeURL), name, path)
 		}
 	}
 	return err
@@ -122,6 +131,10 @@ func (n *Node) findFormerObject(ctx context.Context, storeURL string, prefixes [
 	if err != nil {
 		return "", err
 	}
+	// This spares the listing of former while the result could not be used.
+	if _, err := n.listConfiguredObjectNames(ctx, nil); err != nil {
+		return "", err
+	}
 	names, err := listObjectNames(ctx, former, prefixes)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		shardName, isOwn := storage.FindObjectShard(state, storage.ShardsDirectory+name[strings.IndexByte(name, '/'):])
@@ -129,7 +142,7 @@ func (n *Node) findFormerObject(ctx context.Context, storeURL string, prefixes [
 	})
 	if len(names) > 0 && err == nil && n.objects != nil {
 		var configuredNames, laterNames []string
-		if configuredNames, err = listObjectNames(ctx, n.objects, prefixes); err == nil {
+		if configuredNames, err = n.listConfiguredObjectNames(ctx, prefixes); err == nil {
 			laterNames, err = listObjectNames(ctx, former, prefixes)
 		}
 		// No name is used twice, so an object in both listings of former existed in between.
@@ -143,6 +156,20 @@ func (n *Node) findFormerObject(ctx context.Context, storeURL string, prefixes [
 		return "", err
 	}
 	return names[0], nil
+}
+
+// listConfiguredObjectNames is listObjectNames for the configured stores, which must then have their markers, since an empty mount point lists no object.
+func (n *Node) listConfiguredObjectNames(ctx context.Context, prefixes []string) ([]string, error) {
+	if n.objects == nil {
+		return nil, nil
+	}
+	country := n.registry.GetVersion().GetCountry()
+	earlierErr := objectstore.CheckCountry(ctx, n.objects, country)
+	names, err := listObjectNames(ctx, n.objects, prefixes)
+	if err := cmp.Or(earlierErr, err, objectstore.CheckCountry(ctx, n.objects, country)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errConfiguredStoreUnread, err)
+	}
+	return names, nil
 }
 
 // listObjectNames returns the sorted names of the objects and unfinished uploads under prefixes.

@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -15,12 +16,27 @@ import (
 // foundingFloorInterval separates the attempts to learn an unknown founding floor.
 const foundingFloorInterval = 100 * time.Millisecond
 
+// storedOwnerTimeout bounds how long an unresponsive object store delays a node's first start.
+const storedOwnerTimeout = 5 * time.Second
+
 // isNewShard reports whether this node can have lost no record of a shard, so that it may found it.
 func (n *Node) isNewShard(definition registry.ShardDefinition) bool {
 	identity := n.env.Log.GetIdentity()
 	// An image that precedes the shards of the genesis is the disk of a node that has never served.
 	hasFloor := identity.HasConfirmedFoundingFloor() || identity.HasFoundingFloor() && definition.CreatedAt == entry.GenesisPosition
-	return hasFloor && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
+	isNew := hasFloor && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
+	return isNew && (definition.CreatedAt != entry.GenesisPosition || !n.hasStoredOwner(definition))
+}
+
+// hasStoredOwner reports whether an object store shows that a shard has been founded. A first start needs no store, so a failure counts as false.
+func (n *Node) hasStoredOwner(definition registry.ShardDefinition) bool {
+	if n.objects == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), storedOwnerTimeout)
+	defer cancel()
+	owner, _ := storage.ReadShardOwner(ctx, n.objects, n.registry.GetVersion().State, definition.Name)
+	return owner.ShardID == definition.ID
 }
 
 // recordFormerShards raises the founding floor over the shards that have left this node. It would
