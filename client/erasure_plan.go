@@ -149,6 +149,10 @@ func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys [
 		}
 		plan.CoversAbandonedKeys = plan.CoversAbandonedKeys || slices.ContainsFunc(record.Entry.Epoch.LostNodes, isRegistered)
 	}
+	// A recovery at entry.FeatureLevelInitial has recorded no epoch.
+	if !plan.CoversAbandonedKeys && state.MayHaveUnlistedSpellings(plan.Shard) {
+		plan.CoversAbandonedKeys = c.mayHaveFormerReplica(ctx, state, plan.Shard)
+	}
 	if !plan.CoversAbandonedKeys {
 		return nil
 	}

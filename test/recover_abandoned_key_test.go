@@ -70,3 +70,22 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 	}
 	testutil.ExpectFailure(t, expectedFailure, err)
 }
+
+func TestEraseCoversAKeyThatOnlyAFormerReplicaHasAtTheFirstFeatureLevel(t *testing.T) {
+	t.Parallel()
+	f := startMoveFixtureAtLevel(t, entry.FeatureLevelInitial)
+	f.MustRun(`{"key":"abandoned","type":"scanned","payload":"`+abandonedPayload+`"}`, "append", "nl/rtm")
+	f.Run("", "erase", "nl/rtm", "--key", "mistyped").RequireExitCode(t, 3)
+	f.loseSuccessors(t)
+	f.outgoing.Stop()
+	wipeNodes(t, f.lagging)
+	f.MustStart(f.current, f.lagging, f.incoming)
+	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
+	f.MustRun("", "erase", "nl/rtm", "--key", "unknown while the former replica is down")
+	f.MustStart(f.outgoing)
+	f.MustRun("", "erase", "nl/rtm", "--key", "abandoned")
+	appendForReceipts(t, f.Cluster, 60)
+	harness.WaitUntil(t, "the former replica has erased the event", func() bool {
+		return f.Run("", "compact", "nl/rtm", "--timeout", "2s").ExitCode == 0 && !hasFileWithText(t, f.outgoing.DataDirectory, abandonedPayload)
+	})
+}

@@ -24,7 +24,12 @@ type moveFixture struct {
 // startMoveFixture takes a backup, and then stops the lagging node.
 func startMoveFixture(t *testing.T) *moveFixture {
 	t.Helper()
-	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 7, Shards: []entry.ShardName{"nl/ams"}})
+	return startMoveFixtureAtLevel(t, entry.LatestFeatureLevel)
+}
+
+func startMoveFixtureAtLevel(t *testing.T, level entry.FeatureLevel) *moveFixture {
+	t.Helper()
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: level, NodeCount: 7, Shards: []entry.ShardName{"nl/ams"}})
 	_, nodes := partitionNodes(t, cluster, "nl/_registry")
 	directory := filepath.Join(t.TempDir(), "backup")
 	f := &moveFixture{cluster, nodes[0], nodes[1], nodes[2], nodes[3], directory, filepath.Join(directory, "heads")}

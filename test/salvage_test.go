@@ -185,10 +185,7 @@ func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) 
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
 	waitForErasureInQuarantine(t, cluster, payload)
-	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(damagedKey)) {
-		t.Error("the quarantine lacks the salvaged records")
-	}
-	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
+	removeQuarantinedDamage(t, cluster)
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
 }
 
@@ -304,7 +301,9 @@ func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {
 		err = fmt.Errorf("expected an offer of position 11: %s", result)
 	}
 	testutil.RequireNoError(t, err)
-	requireRecoveryAfterReceipts(t, cluster, receipts)
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=11")
+	removeQuarantinedDamage(t, cluster)
+	requireHealthAfterRecovery(t, cluster, receipts)
 }
 
 func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
@@ -337,6 +336,11 @@ func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
 func requireRecoveryAfterReceipts(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
 	t.Helper()
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", fmt.Sprint("nl/_registry=1,nl/rtm=", receipts[len(receipts)-1].Position))
+	requireHealthAfterRecovery(t, cluster, receipts)
+}
+
+func requireHealthAfterRecovery(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
+	t.Helper()
 	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
 	cluster.MustRun("", "status", "--wait")
 	cluster.MustRun("", "audit", "nl/rtm")
@@ -518,6 +522,7 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=0")
 	appendForReceipts(t, cluster, 1)
+	removeQuarantinedDamage(t, cluster)
 	requireNoSalvagedRecords(t, cluster)
 	// After a crash between these two steps in the other order, no command would delete the records.
 	beforeResumption, _, isFound := strings.Cut(string(testutil.Must(os.ReadFile(cluster.Nodes[0].LogFile))), "deleting the salvaged records")
@@ -526,7 +531,16 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	}
 }
 
-// requireNoSalvagedRecords requires that only the first node's quarantine has the record that corruptRecordsOfKey made of damagedEvent, and that compact finishes without it.
+// removeQuarantinedDamage deletes the first node's quarantine, which must have the record that corruptRecordsOfKey made of damagedEvent.
+func removeQuarantinedDamage(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(damagedKey)) {
+		t.Fatal("the quarantine lacks the damaged record")
+	}
+	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
+}
+
+// requireNoSalvagedRecords requires that the first node's replica lacks the record that corruptRecordsOfKey made of damagedEvent, and that compact finishes.
 func requireNoSalvagedRecords(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "*", "*.records"))) {
@@ -534,10 +548,6 @@ func requireNoSalvagedRecords(t *testing.T, cluster *harness.Cluster) {
 			t.Fatalf("%s still holds the damaged record", path)
 		}
 	}
-	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(damagedKey)) {
-		t.Fatal("the quarantine lacks the damaged record")
-	}
-	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
 	cluster.MustRun("", "compact", "nl/rtm")
 }
 

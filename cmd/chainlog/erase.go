@@ -114,7 +114,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 	for _, plan := range plans {
 		searchErr = cmp.Or(searchErr, plan.SpellingErr)
 		if coversAbandonedKeys = coversAbandonedKeys || plan.CoversAbandonedKeys; plan.CoversAbandonedKeys {
-			app.printNotice("A recovery of %s gave up a node's records, so the erasure there also covers the keys without events.", plan.Shard)
+			app.printNotice("A node may keep records of %s that a recovery gave up, so the erasure there also covers the keys without events.", plan.Shard)
 		}
 	}
 	unmatchedKeys := client.ListUnmatchedKeys(keys, plans)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -45,6 +46,30 @@ func TestRestoreUploadsNoContentThatWasErasedSinceItsBackup(t *testing.T) {
 	removeTails(t, cluster)
 	var err error
 	if strings.Contains(restoreLostObject(), "MARKER-erased") {
+		err = errors.New("the uploaded object has the erased event")
+	}
+	testutil.ExpectFailure(t, "has the erased event", err)
+}
+
+func TestRestoreUploadsNoContentWhoseTombstoneFollowsALostSegment(t *testing.T) {
+	t.Parallel()
+	parent, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + parent})
+	process, store := cluster.Nodes[0], filepath.Join(parent, "nl")
+	appendSegment(t, cluster)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	cluster.MustRun(harness.FormatEvents("later", segmentRecordCount), "append", shard)
+	cluster.MustRun("", "checkpoint", shard)
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", "nl/*")
+	harness.WaitUntil(t, "the store has two segments, and no chunk that continues the backup", func() bool {
+		chunks := testutil.Must(filepath.Glob(filepath.Join(store, "tails", "nl.rtm-*", "0*")))
+		return len(testutil.Must(filepath.Glob(filepath.Join(store, "shards/*/*/*")))) == 2 && len(chunks) > 0 && filepath.Base(chunks[0]) > fmt.Sprintf("%016d", segmentRecordCount+1000)
+	})
+	testutil.RequireNoError(t, errors.Join(process.Wipe(), os.RemoveAll(filepath.Join(store, "shards"))))
+	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(process), "--upload-missing").RequireExitCode(t, 0)
+	var err error
+	if _, content := readOnlyObject(t, store); strings.Contains(content, "MARKER-erased") {
 		err = errors.New("the uploaded object has the erased event")
 	}
 	testutil.ExpectFailure(t, "has the erased event", err)

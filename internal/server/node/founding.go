@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -16,8 +17,8 @@ import (
 // foundingFloorInterval separates the attempts to learn an unknown founding floor.
 const foundingFloorInterval = 100 * time.Millisecond
 
-// storedOwnerTimeout bounds how long an unresponsive object store delays a node's first start.
-const storedOwnerTimeout = 5 * time.Second
+// foundingListingTimeout bounds how long an unresponsive object store delays a node's first start.
+const foundingListingTimeout = 5 * time.Second
 
 // isNewShard reports whether this node can have lost no record of a shard, so that it may found it.
 func (n *Node) isNewShard(definition registry.ShardDefinition) bool {
@@ -25,18 +26,25 @@ func (n *Node) isNewShard(definition registry.ShardDefinition) bool {
 	// An image that precedes the shards of the genesis is the disk of a node that has never served.
 	hasFloor := identity.HasConfirmedFoundingFloor() || identity.HasFoundingFloor() && definition.CreatedAt == entry.GenesisPosition
 	isNew := hasFloor && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
-	return isNew && (definition.CreatedAt != entry.GenesisPosition || !n.hasStoredOwner(definition))
+	return isNew && (definition.CreatedAt != entry.GenesisPosition || !n.hasStoredObjects(definition))
 }
 
-// hasStoredOwner reports whether an object store shows that a shard has been founded. A first start needs no store, so a failure counts as false.
-func (n *Node) hasStoredOwner(definition registry.ShardDefinition) bool {
+// hasStoredObjects reports whether an object store shows that a shard has been founded. A first start needs no store, so a failure counts as false.
+func (n *Node) hasStoredObjects(definition registry.ShardDefinition) bool {
 	if n.objects == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), storedOwnerTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), foundingListingTimeout)
 	defer cancel()
-	owner, _ := storage.ReadShardOwner(ctx, n.objects, n.registry.GetVersion().State, definition.Name)
-	return owner.ShardID == definition.ID
+	scope := storage.FormatShardScope(definition.Name, definition.ID)
+	for _, store := range objectstore.ListStores(n.objects) {
+		for _, directory := range []string{storage.TailsDirectory, storage.ShardsDirectory} {
+			if objects, _ := store.List(ctx, directory+"/"+scope+"/"); len(objects) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recordFormerShards raises the founding floor over the shards that have left this node. It would

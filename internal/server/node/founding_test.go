@@ -150,3 +150,38 @@ func TestShardWithoutItsStorageDirectoryIsNotFoundedAtALaterStart(t *testing.T) 
 		c.stopNodes(node)
 	}
 }
+
+// startFromFirstImage starts the only node of a written country from its disk as Bootstrap left it. It returns the shard's status once that is final.
+func startFromFirstImage(t *testing.T, storeURL string) (status *api.ShardStatus) {
+	c := startCluster(t, 1, func(config *Config) { config.ObjectStore = storeURL })
+	node := c.nodes[0]
+	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
+	definition, _ := node.running.registry.GetVersion().GetShard(testShard)
+	testutil.WaitUntil(t, "the store has records of the shard", func() bool { return storeURL == "" || node.running.hasStoredObjects(definition) })
+	c.stopNodes(node)
+	testutil.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
+	node.config.MarkerDirectory = t.TempDir()
+	testutil.RequireNoError(t, Bootstrap(node.config))
+	c.startNodes(node)
+	testutil.WaitUntil(t, "the shard is founded or needs a recovery", func() bool {
+		status = node.getStatus(testShard)
+		return status.GetLeader() != "" || hasProblem(status.GetProblems(), "needs_recover")
+	})
+	return status
+}
+
+func TestFirstImageDoesNotFoundAStoredShardAgain(t *testing.T) {
+	store := t.TempDir()
+	testutil.RequireNoError(t, errors.Join(os.Mkdir(filepath.Join(store, "country"), 0o700), os.WriteFile(filepath.Join(store, "country", "nl"), nil, 0o600)))
+	if status := startFromFirstImage(t, "file://"+store); status.Leader != "" {
+		t.Fatalf("the shard was founded again: %v", status)
+	}
+}
+
+func TestFirstImageDoesNotFoundAShardAgainWithoutAnObjectStore(t *testing.T) {
+	var err error
+	if startFromFirstImage(t, "").Leader != "" {
+		err = errors.New("the shard was founded again")
+	}
+	testutil.ExpectFailure(t, "founded again", err)
+}

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+)
+
+// formerReplicaTimeout bounds the wait for the status of a node that shard has left.
+const formerReplicaTimeout = 5 * time.Second
+
+// mayHaveFormerReplica reports whether a registered node that shard has left keeps its replica, or does not answer.
+func (c *Client) mayHaveFormerReplica(ctx context.Context, state *registry.State, shard entry.ShardName) bool {
+	definition, _ := state.GetShard(shard)
+	return slices.ContainsFunc(state.ListNodes(), func(node entry.Node) bool {
+		if !definition.HadReplicaOn(node.Number) || definition.HasReplicaOn(node.Number) {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(ctx, formerReplicaTimeout)
+		defer cancel()
+		endpoint, err := c.GetEndpoint(ctx, shard.GetCountry(), node.Name)
+		if err != nil {
+			return true
+		}
+		status, err := transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).GetStatus, &api.GetStatusRequest{Shards: []string{string(shard)}})
+		return err != nil || slices.ContainsFunc(status.Shards, func(listed *api.ShardStatus) bool { return listed.Shard == string(shard) })
+	})
+}
