@@ -171,8 +171,29 @@ func TestRecoverNamesAPeerWithLaterSalvagedRecords(t *testing.T) {
 
 func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) {
 	t.Parallel()
-	const payload = "erased-payload"
-	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster := eraseBesideSalvagedRecords(t, entry.LatestFeatureLevel, "erased-payload")
+	waitForErasureInQuarantine(t, cluster, "erased-payload")
+	removeQuarantinedDamage(t, cluster)
+	cluster.MustRun("", "status", "nl/rtm", "--wait")
+}
+
+func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLostAtTheFirstFeatureLevel(t *testing.T) {
+	t.Parallel()
+	cluster := eraseBesideSalvagedRecords(t, entry.FeatureLevelInitial, "erased-payload")
+	waitForProblem(t, cluster, "save this disk and replace it")
+	if result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s"); result.ExitCode == 0 {
+		t.Fatalf("expected a failure: %s", result)
+	}
+	var err error
+	if hasFileWithText(t, filepath.Join(cluster.Nodes[0].DataDirectory, "storage"), "erased-payload") {
+		err = errors.New("the node keeps the erased payload")
+	}
+	testutil.ExpectFailure(t, "keeps the erased payload", err)
+}
+
+// eraseBesideSalvagedRecords recovers nl/rtm without the first node's longer, damaged store, and erases an event with payload that this has.
+func eraseBesideSalvagedRecords(t *testing.T, level entry.FeatureLevel, payload string) *harness.Cluster {
+	cluster, directory := harness.StartCluster(t, devcluster.Options{FeatureLevel: level}), t.TempDir()
 	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"`+payload+`"}`, "append", "nl/rtm")
 	cluster.MustRun("", "backup", "nl/*", directory)
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
@@ -184,9 +205,7 @@ func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) 
 	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store", "nl/rtm", "--head", headPath)
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
-	waitForErasureInQuarantine(t, cluster, payload)
-	removeQuarantinedDamage(t, cluster)
-	cluster.MustRun("", "status", "nl/rtm", "--wait")
+	return cluster
 }
 
 func getQuarantinePath(process *devcluster.Process) string {

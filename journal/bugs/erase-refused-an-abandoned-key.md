@@ -10,7 +10,7 @@
 
 **Test.** `TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica`.
 
-**Still open.** A recovery at feature level 1 records no epoch; `Client.Erase` covers every key there too. A former replica's uncommitted entries and set-aside records are not erased, and `compact` names it; the end of the test is expected to fail.
+**Still open.** A former replica's uncommitted entries are not erased, and `compact` names it; the end of the test is expected to fail.
 An uncommitted entry may be a receipt's only copy and has no position, so neither a stub nor its deletion is safe.
 
 **Cost.** One search for epochs in each shard where a key has no event. In such a shard, a mistyped key gets a tombstone and exit code 0 until the lost node is removed.

@@ -6,6 +6,9 @@
 
 **Cause.** A replica joins no leader below its set-aside records, since they may be the last copy of receipts. They have no index, so only their deletion erases them.
 
-**Fix.** None. Deleting them needs proof that this very loss was accepted, and an epoch that names the node may be an earlier recovery's. Replace the disk, or wait until the shard has grown past them.
+**Fix.** Once a majority holds the whole history of a later epoch that ends below those records, the node moves the replica to the quarantine and rejoins. That needs no proof that this very loss was accepted, because nothing is deleted. Erasure by key reaches the quarantine.
+A recovery at feature level 1 has no epoch, so the replica then still waits until the shard has grown past the records.
 
-**Test.** `TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost` is the expected failure.
+**Test.** `TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost`. Its variant `AtTheFirstFeatureLevel` is the expected failure.
+
+**Cost.** `compact` fails until an operator removes the directory.

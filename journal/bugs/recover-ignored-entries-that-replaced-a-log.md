@@ -18,6 +18,6 @@
 After a real gap, a receipt's chain hash covers the missing entry's digest, signatures and timestamp, and its position depends on that entry's verdict and count. No node has those, which takes damage to a majority.
 Appending the later entries at other positions would keep no receipt, and would apply them without the missing revocation, tombstone or hold.
 `recover` refuses, also with a head, until `--accept-loss-after` names the position, and tells the operator to copy those disks.
-The set-aside records are then deleted, because they have no position in the shard and no erasure would reach them.
+The set-aside records then go to [the quarantine](accepted-loss-deleted-set-aside-records.md).
 
 `TestRecoverKeepsTheReceiptsAfterAGapInEveryLog` requires both refusals, and is the expected failure.

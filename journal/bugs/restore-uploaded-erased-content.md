@@ -11,6 +11,7 @@ If a recovery then gives up one of those, `status` names the erasure to repeat, 
 
 **Tests.** `TestRestoreUploadsNoContentThatWasErasedSinceItsBackup`, `TestRestoreUploadsNoEventThatWasErasedSinceItsBackup`.
 
-**Still open.** A tombstone that the store has lost too, or that follows a lost object. A restore cannot verify it, and asks no running replica. If the shard still runs, its next listing replaces the upload. The end of the first test is expected to fail.
+**Still open.** A tombstone that the store has lost too, or that follows a lost object. A restore cannot verify it, and asks no running replica. If the shard still runs, its next listing replaces the upload. The end of the first test is expected to fail, and so is `TestRestoreUploadsNoContentWhoseTombstoneFollowsALostSegment`.
+Refusing the upload after a gap, or while a replica answers, was rejected: a backup that exceeds the disk could then not refill a lost store, which is the option's purpose.
 
 **Cost.** A restore that uploads reads the records since the backup twice, and holds their tombstones in memory.

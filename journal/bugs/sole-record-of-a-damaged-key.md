@@ -7,7 +7,7 @@
 **Cause.** The repair took a key only from a peer's copy of another record with the same signer number.
 
 **Fix.** It also tries the keys in the replica's own authority: the entry itself, its grant, the genesis, and earlier rotations and imports. The frame's checksum selects the key, and the chain hash verifies the result.
-`recover` does not use this search. Its result grows as those records are repaired, which made a plan's last position change after the operator had accepted it.
+`recover` has [another search](recover-gave-up-records-with-a-lost-public-key.md). This one's result grows as those records are repaired, which made a plan's last position change after the operator had accepted it.
 
 **Test.** `TestRepairRestoresThePublicKeyOfASingleRecord`, for a key from the genesis, a grant and a rotation.
 

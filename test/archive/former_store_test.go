@@ -98,7 +98,9 @@ func TestCompactTellsAnotherURLOfTheOnlyStoreFromACopyOfIt(t *testing.T) {
 	testutil.RequireNoError(t, os.CopyFS(duplicate, os.DirFS(original)))
 	restartWithConfig(t, cluster, process, func(config *node.Config) { config.ObjectStore = "file://" + duplicate })
 	cluster.MustRun("", "erase", shard, "--key", "kept")
-	requireOutput(t, cluster.Run("", "compact", shard).RequireExitCode(t, 3), "which keeps tails/nl.rtm-")
+	refusal := cluster.Run("", "compact", shard).RequireExitCode(t, 3)
+	requireOutput(t, refusal, "which keeps tails/nl.rtm-")
+	requireOutput(t, refusal, "if another cluster uses it, as when this disk is a copy, only delete")
 
 	for _, path := range testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "object-stores", "*"))) {
 		testutil.RequireNoError(t, os.Remove(path))
