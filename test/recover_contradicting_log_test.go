@@ -44,7 +44,7 @@ func TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after "+offer, "nl/rtm")
 	waitForRecoverRefusal(t, cluster, "would replace the contradicting entries", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[0].Position))
 	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", offer)
-	removeQuarantinedDamage(t, cluster)
+	removeQuarantinedDamage(t, cluster, damagedKey)
 	requireResumedShardWithRegistryAt(t, cluster, 2)
 	if result := cluster.MustRun("", "read", "nl/rtm"); strings.Contains(result.Stdout, loggedKey) {
 		t.Fatalf("the shard has the unapplied entry: %s", result)

@@ -94,7 +94,7 @@ func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
-	removeQuarantinedDamage(t, cluster)
+	removeQuarantinedDamage(t, cluster, keys[1])
 	requireResumedShardWithRegistryAt(t, cluster, 2)
 	requireNoSalvagedRecords(t, cluster)
 }

@@ -173,7 +173,7 @@ func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) 
 	t.Parallel()
 	cluster := eraseBesideSalvagedRecords(t, entry.LatestFeatureLevel, "erased-payload")
 	waitForErasureInQuarantine(t, cluster, "erased-payload")
-	removeQuarantinedDamage(t, cluster)
+	removeQuarantinedDamage(t, cluster, damagedKey)
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
 }
 
@@ -321,7 +321,7 @@ func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {
 	}
 	testutil.RequireNoError(t, err)
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=11")
-	removeQuarantinedDamage(t, cluster)
+	removeQuarantinedDamage(t, cluster, damagedKey)
 	requireHealthAfterRecovery(t, cluster, receipts)
 }
 
@@ -541,7 +541,7 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=0", "nl/rtm")
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,nl/rtm=0")
 	appendForReceipts(t, cluster, 1)
-	removeQuarantinedDamage(t, cluster)
+	removeQuarantinedDamage(t, cluster, damagedKey)
 	requireNoSalvagedRecords(t, cluster)
 	// After a crash between these two steps in the other order, no command would delete the records.
 	beforeResumption, _, isFound := strings.Cut(string(testutil.Must(os.ReadFile(cluster.Nodes[0].LogFile))), "deleting the salvaged records")
@@ -550,10 +550,10 @@ func TestCompactFinishesAfterARecoveryAtPositionZero(t *testing.T) {
 	}
 }
 
-// removeQuarantinedDamage deletes the first node's quarantine, which must have the record that corruptRecordsOfKey made of damagedEvent.
-func removeQuarantinedDamage(t *testing.T, cluster *harness.Cluster) {
+// removeQuarantinedDamage deletes the first node's quarantine, which must have a record that corruptRecordsOfKey has damaged for key.
+func removeQuarantinedDamage(t *testing.T, cluster *harness.Cluster, key string) {
 	t.Helper()
-	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(damagedKey)) {
+	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), strings.ToUpper(key)) {
 		t.Fatal("the quarantine lacks the damaged record")
 	}
 	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
