@@ -55,10 +55,10 @@ type followerState struct {
 	match, commit uint64
 	// sentIndex is the last entry with data that the follower was sent.
 	sentIndex uint64
-	// unansweredIndex is the first entry of the last append, or 0 after an append response, a heartbeat or a new session.
+	// unansweredIndex is the first entry of the last append, or 0 once the follower has answered it, or may have lost it.
 	unansweredIndex uint64
-	// appendedAt is the time of the last append.
-	appendedAt time.Duration
+	// mayProbe is set by a heartbeat, and cleared by an append.
+	mayProbe bool
 	// unansweredTickCount is the number of heartbeats since the follower's last response.
 	unansweredTickCount int
 }
@@ -73,21 +73,22 @@ func (l *leaderState) getFollower(id uint64) *followerState {
 	return &l.followers[len(l.followers)-1]
 }
 
-// admitAppend returns false if m, which has entries, repeats an unanswered append before the next heartbeat. The
-// library repeats a probe for each heartbeat response, and after a partition or a pause those arrive together.
+// admitAppend removes the entries of m if it repeats an unanswered append, which may only be waiting in a queue. If the follower
+// has dropped that one, its answer to m shows it. The library repeats a probe for each heartbeat response, and after a partition
+// or a pause those arrive together, so the result is false for a second repeat before the next heartbeat.
 func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 	follower, firstIndex := l.getFollower(m.GetTo()), m.GetIndex()+1
-	isRepeated := follower.unansweredIndex == firstIndex
-	if !isRepeated {
-		follower.unansweredIndex, follower.appendedAt = firstIndex, l.now.Monotonic
+	isRepeated, mayProbe := follower.unansweredIndex == firstIndex, follower.mayProbe
+	if follower.unansweredIndex, follower.mayProbe = firstIndex, false; isRepeated {
+		m.Entries = nil
 	}
-	return !isRepeated
+	return !isRepeated || mayProbe
 }
 
 func (r *Replica) receiveFollowerResponse(m *raftpb.Message) {
 	if r.isLeader() && m.GetTerm() == r.state.term && r.membership.hasMember(m.GetFrom()) {
 		follower := r.leadership.getFollower(m.GetFrom())
-		if follower.unansweredTickCount = 0; m.GetType() == raftpb.MsgAppResp {
+		if follower.unansweredTickCount = 0; m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex()+1 >= follower.unansweredIndex {
 			follower.unansweredIndex = 0
 		}
 		if m.GetReject() && m.GetIndex() <= follower.match {
@@ -170,10 +171,8 @@ func (r *Replica) tickLeader() {
 	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && l.needsHeartbeat() && (elapsed >= unansweredHeartbeatInterval && !l.hasLateMajority() || !l.isAwaitingLiveQuorum()) {
 		l.heartbeatAt = r.now.Monotonic
 		for i := range l.followers {
-			follower := &l.followers[i]
-			if follower.unansweredTickCount++; r.now.Monotonic-follower.appendedAt >= r.extendTimeout(follower.id, 0) {
-				follower.unansweredIndex = 0
-			}
+			l.followers[i].unansweredTickCount++
+			l.followers[i].mayProbe = true
 		}
 		r.raft.Tick()
 		r.drainReady()

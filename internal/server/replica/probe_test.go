@@ -78,3 +78,30 @@ func TestAppendsAreRepeatedAfterALossButNotAfterSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedProbeHasNoEntries(t *testing.T) {
+	g := newInstantGroup(t)
+	leader, follower := g.replicas[1], g.replicas[3]
+	g.frames, g.isolatedNode = nil, 3
+	g.submitMebibytes(2)
+	leader.probeFollower(3, true)
+	sentBytes := 0
+	for range 8 {
+		g.advanceTime(heartbeatInterval)
+		g.deliverMessages(3, []Message{{To: 1, Parts: encodeRaftMessage(follower.state.generation, &raftpb.Message{
+			Type: raftpb.MsgHeartbeatResp.Enum(), From: &follower.state.id, To: &leader.state.id, Term: &follower.state.term,
+		})}})
+		for _, sent := range leader.TakeEffects().Messages {
+			sentBytes += len(slices.Concat(sent.Parts...))
+		}
+	}
+	if sentBytes>>20 != 1 {
+		t.Errorf("the probes have %d bytes, expected one entry of 1 MiB", sentBytes)
+	}
+	// A follower that trails counts as late, and has lost the first probe.
+	leader.config.Monitor.updatePeer(3, func(peer *peerRecord) { peer.link.exceedsLimit, peer.link.lateTickCount = true, minLateTickCount })
+	g.isolatedNode = 0
+	if g.advanceTime(heartbeatInterval); follower.state.commit != leader.state.commit {
+		t.Errorf("the follower is at index %d after the next heartbeat, expected %d", follower.state.commit, leader.state.commit)
+	}
+}

@@ -129,8 +129,8 @@ func (r *Replica) receiveLeaderMessage(m *raftpb.Message) error {
 			m.Commit = nil
 		}
 	case raftpb.MsgApp:
-		// The leader repeats a dropped append after its next heartbeat.
-		if r.snapshot != nil || len(m.GetEntries()) > 0 && r.log.countBytes(r.pipeline.storedIndex, r.state.commit) > maxUnstoredBytes {
+		// The leader sends an empty append after each heartbeat, and repeats a dropped one once that is answered.
+		if r.snapshot != nil || r.log.countBytes(r.pipeline.storedIndex, r.state.commit) > maxUnstoredBytes {
 			return nil
 		}
 		if err := r.checkAppendedHeads(m.GetEntries()); err != nil {
@@ -229,11 +229,12 @@ func (r *Replica) sendRaftMessage(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
 		m.Commit = new(r.state.commit)
 	}
+	isOwnAppend := m.GetType() == raftpb.MsgApp && r.isLeader()
+	if isOwnAppend && len(m.GetEntries()) > 0 && !r.leadership.admitAppend(m) {
+		return
+	}
 	parts := encodeRaftMessage(r.state.generation, m)
-	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 && r.isLeader() {
-		if !r.leadership.admitAppend(m) {
-			return
-		}
+	if isOwnAppend && len(m.GetEntries()) > 0 {
 		parts = r.replaceBundles(m, parts)
 	}
 	r.effects.Messages = append(r.effects.Messages, Message{To: getNode(m.GetTo()), Parts: parts, CanWait: r.recordAcknowledgement(m)})

@@ -15,7 +15,7 @@ type resendFilter struct {
 	rebuildNumber uint64
 }
 
-// failResends answers the submissions that are pending already, and returns the others. A further copy
+// failResends answers the entries of events that are pending already, and returns the others. A further copy
 // could commit only after the first, and would lengthen the queue that delays it.
 func (r *Replica) failResends(submissions []Submission) []Submission {
 	s, f := &r.submitter, &r.submitter.resends
@@ -34,8 +34,12 @@ func (r *Replica) failResends(submissions []Submission) []Submission {
 	}
 	f.lastNumber = s.lastNumber
 	return slices.DeleteFunc(submissions, func(submission Submission) bool {
+		// A revocation must stay before the entries that follow it, even if its pending copy is refused.
+		if submission.Prepared.Entry.Kind != entry.KindEvents || submission.Tag == nil {
+			return false
+		}
 		_, isPending := findBundle(s.pending, f.bundleNumbers[submission.Prepared.Digest])
-		if isPending && submission.Tag != nil {
+		if isPending {
 			r.failSubmission(submission.Tag, r.newUnknownOutcomeError(), true)
 		}
 		return isPending
