@@ -15,7 +15,7 @@ const (
 	logFlushTimeout = 2 * time.Second
 )
 
-// logQueue is the standard error of a command. After startQueuing, its Write neither blocks nor fails: a server logs
+// logQueue is the standard error or output of a command. After startQueuing, its Write neither blocks nor fails: a server logs
 // while it holds locks and steps Raft, so a stalled reader would stop it. Lines beyond maxQueuedLogBytes are dropped.
 type logQueue struct {
 	output io.Writer

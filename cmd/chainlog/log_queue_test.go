@@ -40,3 +40,18 @@ func TestBlockedLogKeepsItsFirstLinesAndCountsTheRest(t *testing.T) {
 		requireLine("resumed")
 	})
 }
+
+func TestServerPrintsResultsWithoutWaitingForItsStandardOutput(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		queue := &logQueue{output: writer}
+		app := &application{stdout: bufio.NewWriter(queue), stdoutQueue: queue, stderr: io.Discard}
+		testutil.RequireNoError(t, app.printReady())
+		app.printText("moved")
+		testutil.RequireNoError(t, app.flushOutput())
+		const expected = "ready\nmoved\n"
+		if output := testutil.Must(io.ReadAll(io.LimitReader(reader, int64(len(expected))))); string(output) != expected {
+			t.Errorf("the output is %q, expected %q", output, expected)
+		}
+	})
+}

@@ -24,7 +24,9 @@ func main() {
 
 // runCommandLine executes one command and returns its exit code.
 func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{stdin: stdin, stdout: bufio.NewWriterSize(stdout, outputBufferBytes), directStdout: stdout, stderr: stderr, isOutputTerminal: isTerminal(stdout)}
+	stdoutQueue := &logQueue{output: stdout}
+	defer stdoutQueue.flushLines()
+	app := &application{stdin: stdin, stdout: bufio.NewWriterSize(stdoutQueue, outputBufferBytes), stdoutQueue: stdoutQueue, stderr: stderr, isOutputTerminal: isTerminal(stdout)}
 	defer app.closeClient()
 
 	root := newRootCommand(app)

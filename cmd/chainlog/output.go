@@ -80,27 +80,14 @@ func (app *application) flushOutput() error {
 }
 
 // printReady tells a waiting script that a server command serves: the line "ready", or
-// {"status":"ready"} with --json. A blocked or closed standard output neither stops nor ends the server.
+// {"status":"ready"} with --json. From then on, a blocked or closed standard output neither stops nor ends the server.
 func (app *application) printReady() error {
 	app.startLogQueue()
-	if err := app.flushOutput(); err != nil {
-		return err
-	}
-	line, written := "ready", make(chan struct{})
-	if app.isJSON {
-		line = `{"status":"ready"}`
-	}
-	go func() {
-		defer close(written)
-		if _, err := fmt.Fprintln(app.directStdout, line); err != nil {
-			app.printNotice("warning: write standard output: %v", err)
-		}
-	}()
-	select {
-	case <-written:
-	case <-time.After(time.Second):
-	}
-	return nil
+	app.stdoutQueue.startQueuing(func(droppedCount int) {
+		app.printNotice("warning: dropped %d results while standard output was blocked", droppedCount)
+	})
+	app.printResult(map[string]string{"status": "ready"}, "ready")
+	return app.flushOutput()
 }
 
 // printNotice writes one formatted line to standard error, with or without --json.

@@ -39,8 +39,8 @@ type application struct {
 	stderr      io.Writer
 	outputMutex sync.Mutex // guards stdout
 	stdout      *bufio.Writer
-	// directStdout is the output of stdout, whose buffer would keep an error or a blocked line until the exit.
-	directStdout io.Writer
+	// stdoutQueue is the output of stdout.
+	stdoutQueue *logQueue
 	// isOutputTerminal reports that a person sees each result as it is printed.
 	isOutputTerminal bool
 

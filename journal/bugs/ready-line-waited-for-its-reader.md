@@ -6,8 +6,8 @@
 
 **Cause.** Log lines go through a queue, but "ready" was written directly, and its failure ended the command.
 
-**Fix.** A server waits a second for that line, and only warns if it fails.
+**Fix.** From that line on, standard output has such a queue too. A first fix covered only the line, and an independent model-run test then stopped a controller at the report of its first move.
 
-**Test.** `TestNodeServesAndStopsWithAFaultyStandardError` now gives both outputs that pipe, and timed out before.
+**Test.** `TestNodeServesAndStopsWithAFaultyStandardError` now gives both outputs that pipe, and timed out before. `TestServerPrintsResultsWithoutWaitingForItsStandardOutput` covers later results.
 
 **Cost.** None.
