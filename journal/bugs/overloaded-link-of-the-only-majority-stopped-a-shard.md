@@ -14,8 +14,11 @@ The link carried 5 to 7 MB for 1 MB of saved entries.
 | Each replica admitted 512 KiB of interactive entries, which is 4 s of that link | At a delay above 0.5 s it admits one second of its measured rate, and at least 64 KiB | Not measured; the shard stayed behind until 35 s after the load |
 | A retransmission of TCP made the peer count as dead for a moment, after which the leader sent all unacknowledged entries again | Only a broken connection or a dropped frame does that | 10 s |
 
+An independent model-run test then found gaps of 23 to 28 s in 3 of 10 runs, and a follower with a stalled disk that waited 9 to 18 s for an append that it had dropped.
+Both came from guessing by lateness whether a probe was lost. A repeated probe now has no entries, and its answer shows that. The same test noted that a prepended revocation could count as a resend; only events do now.
+
 The simulated network has no retransmission timeouts, so only real processes showed the last cause.
 
-**Tests.** `TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink` had 75, 0 and 0 receipts in its three samples before. `TestResendOfAnOverdueEntryIsNotProposedAgain` and `TestAppendsAreRepeatedAfterALossButNotAfterSilence` cover one rule each.
+**Tests.** `TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink` had 75, 0 and 0 receipts in its three samples before. `TestResendOfAnOverdueEntryIsNotProposedAgain`, `TestRevocationIsProposedAgainWhileItsCopyIsOverdue`, `TestRepeatedProbeHasNoEntries` and `TestAppendsAreRepeatedAfterALossButNotAfterSilence` cover one rule each.
 
 **Cost.** Where every commit takes over a second, as with very slow disks, a replica admits only 64 KiB of interactive entries at a time. A leader keeps sending to a paused node, up to 16 MiB for each shard, until that connection ends after 3 s.

@@ -23,7 +23,7 @@ So a faulty minority delays nothing. The entries wait before their checks, so gr
 
 **After packet loss** the first fix still failed, as an independent model-run test showed in 5 of 10 rounds. The peers' links were dialed again at once, but the request went over an older connection that
 stayed in TCP's backoff for seconds. A node now replaces that connection, and cancels its poll, whenever the peer's link connects. The same test's case with a backoff failed before. That alone left 1 of 8 rounds,
-in which the node with the revocation was dialed again a second after the others. So after a reconnect, a refresh waits 2 s for a silent node too. The costs are a handshake for each reconnect,
+in which the node with the revocation was dialed again a second after the others. So after the reconnect of a peer that had fallen silent, a refresh waits 2 s for a silent node too. Doing so after every reconnect failed `TestWritersResumeWithARestartedReplicaBesideASilentOne`. The costs are a handshake for each reconnect,
 and that wait when a shard regains its majority while another node is paused.
 
 **No fix for the rest.** If no node that answers has the revocation, the shard's majority sees exactly what it would if the unreachable shard had saved none. It must take entries then, since a shard carries on

@@ -94,13 +94,16 @@ func (h *peerHandler) HandleConnect(number uint16) {
 	if node, isListed := h.registry.GetVersion().GetNode(number); isListed {
 		h.credentials.replaceClient(getTarget(node))
 	}
-	h.env.Revocations.Refresher.RecordReconnect()
+	h.env.Revocations.Refresher.RecordReconnect(number)
 	(*Node)(h).sendPing(number)
 	h.env.Monitor.ReportLoss(number)
 }
 
 // HandleDisconnect implements peer.Handler.
-func (h *peerHandler) HandleDisconnect(number uint16) { h.env.Monitor.ReportDisconnect(number) }
+func (h *peerHandler) HandleDisconnect(number uint16) {
+	h.env.Revocations.Refresher.RecordDisconnect(number)
+	h.env.Monitor.ReportDisconnect(number)
+}
 
 // HandleOverflow implements peer.Handler.
 func (h *peerHandler) HandleOverflow(number uint16) {

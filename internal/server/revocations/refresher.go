@@ -41,6 +41,8 @@ type Refresher struct {
 	waiters map[Waiter]bool
 	// redialTickCount counts down from the last RecordReconnect.
 	redialTickCount int
+	// wasCutOff is true for a peer that was silent before its connection broke. One that exits is not.
+	wasCutOff map[replica.NodeID]bool
 }
 
 // Waiter is scheduled at the end of a refresh.
@@ -61,7 +63,7 @@ type Refresh struct {
 
 // NewRefresher returns a Refresher whose first refresh has begun. getPeer also reports this node, as alive.
 func NewRefresher(listPeers func() map[replica.NodeID]replica.Peer, getPeer func(replica.NodeID) replica.Peer) *Refresher {
-	r := &Refresher{listPeers: listPeers, getPeer: getPeer, changes: wait.NewSignal(), waiters: map[Waiter]bool{}}
+	r := &Refresher{listPeers: listPeers, getPeer: getPeer, changes: wait.NewSignal(), waiters: map[Waiter]bool{}, wasCutOff: map[replica.NodeID]bool{}}
 	r.tickTime.Store(new(time.Now()))
 	r.beginRefresh()
 	return r
@@ -93,15 +95,23 @@ func (r *Refresher) RecordResult(refresh *Refresh, peer replica.NodeID, hasAnswe
 	return !refresh.isComplete
 }
 
-// RecordReconnect follows a new connection to a peer. After a partition the other peers' dials can end a second later,
-// so for maxRefreshTickCount a refresh waits for silent peers as for live ones.
-func (r *Refresher) RecordReconnect() {
+// RecordDisconnect must precede the Monitor's report of a broken connection to peer.
+func (r *Refresher) RecordDisconnect(peer replica.NodeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// After a start or a pause, all dials begin together.
-	if r.sessions.Load() != nil {
+	r.wasCutOff[peer] = !r.getPeer(peer).IsAlive
+}
+
+// RecordReconnect follows a new connection to peer. After a partition the other peers' dials can end a second later,
+// so for maxRefreshTickCount a refresh waits for silent peers as for live ones.
+func (r *Refresher) RecordReconnect(peer replica.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// After a pause, all dials begin together.
+	if r.wasCutOff[peer] && r.sessions.Load() != nil {
 		r.redialTickCount = maxRefreshTickCount
 	}
+	delete(r.wasCutOff, peer)
 }
 
 // IsCurrent reports whether a replica with voters may take entries. If not, it schedules waiter when that may have changed.
