@@ -67,6 +67,30 @@ func TestStatusReportsABackfillThatWaitsForAnotherShard(t *testing.T) {
 	f.MustRun("", "status", "--wait")
 }
 
+func TestPortIsNotCreatedBeforeTheFinalBackfillOfItsCountrysShard(t *testing.T) {
+	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm"}, NodeCount: 3, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	registry := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl"))
+	host := registry.ListReplicaNodes("nl/_registry")[0].Name
+	spare := f.Nodes[slices.IndexFunc(f.Nodes, func(node *devcluster.Process) bool { return node.Name != host })]
+	if source := registry.ListReplicaNodes("nl/rtm")[0].Name; source != spare.Name {
+		f.MustRun("", "shard", "move", "nl/rtm", "--from", source, "--to", spare.Name)
+	}
+	f.MustRun("", "upgrade", "finalize", "nl")
+	spare.Stop()
+	f.CreatePortWithoutSplit(f.Client, "nl")
+	harness.WaitUntil(t, "status reports the backfill", func() bool { return strings.Contains(f.Run("", "status").Stdout, keyhistory.ProblemBackfillPending) })
+	arguments := []string{"shard", "create", "nl/ams", "--nodes", host}
+	f.Run("", append(arguments, "--timeout", "5s")...)
+	if _, exists := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl")).GetShard("nl/ams"); exists {
+		t.Fatal("the port was created before the final backfill of nl")
+	}
+	f.MustStart(spare)
+	f.MustRun("", arguments...)
+	for record, err := range f.Client.FindRecords(harness.NewContext(t), "nl/ams", client.Query{Kind: entry.KindBackfill}) {
+		t.Fatalf("the port has a backfill entry at position %d, or its search failed: %v", record.Position, err)
+	}
+}
+
 // rotateFlattenedBrokers gives each of names a broker with a scanner in source, and a flattened copy in destination.
 // It then finalizes the upgrade, and rotates each broker in source.
 func (f *fixture) rotateFlattenedBrokers(source, destination string, names ...string) {

@@ -73,3 +73,22 @@ func TestPendingPortWithAPrunedCreatorOpensAtUpgradeFinalize(t *testing.T) {
 	f.MustRun("", append(keyFlags, "upgrade", "finalize", "nl")...)
 	f.requireSavedIn(port, writer)
 }
+
+func TestUpgradeFinalizeWaitsForTheBackfillOfAPendingPort(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
+	creation, plan := f.planPort(f.Nodes...)
+	conflicting := testutil.Must(entry.Decode(plan.Entry)).DeriveFallback()
+	conflicting.Sign(testutil.Must(f.Client.GetShardID(harness.NewContext(t), country)), f.Client.GetSigner())
+	testutil.RequireNoError(t, f.Client.Submit(harness.NewContext(t), country, conflicting.Encode())[0].Err)
+	f.configureRegistry(creation, plan)
+	harness.WaitUntil(t, "status reports the refused split", func() bool { return strings.Contains(f.Run("", "status").Stdout, "import_failed") })
+
+	if result := f.Run("", "upgrade", "finalize", "nl", "--timeout", "5s"); result.ExitCode == 0 {
+		t.Fatalf("upgrade finalize succeeded while the port lacks its final backfill: %s", result)
+	}
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	if !testutil.Must(f.Client.GetConfirmedVerifier(harness.NewContext(t), port)).GetRevocations().HasFinalBackfill() {
+		t.Fatal("the port lacks its final backfill after upgrade finalize")
+	}
+}

@@ -22,7 +22,7 @@ const (
 func (s *Runner) updateBackfillStatus() {
 	state := s.applier.GetVerifier()
 	s.lacksBackfill.Store(revocations.NeedsBackfill(state))
-	s.lacksFinalBackfill.Store(state.GetPosition() != 0 && !state.GetInheritance().IsPending && !state.GetRevocations().HasFinalBackfill())
+	s.lacksFinalBackfill.Store(state.GetPosition() != 0 && !state.GetRevocations().HasFinalBackfill())
 }
 
 func (s *Runner) isBackfillPending() bool {
@@ -39,17 +39,18 @@ func (s *Runner) appendBackfillProblem(problems []*api.Problem) []*api.Problem {
 	return append(problems, &api.Problem{
 		Code:    keyhistory.ProblemBackfillPending,
 		Message: fmt.Sprintf("%s lacks the backfill that follows `chainlog upgrade finalize`, so revocations can miss its grants that were rotated or flattened earlier", s.name),
-		Remedy:  "restore the majority of each shard of the country; the leader then records their keys, and otherwise logs why it cannot",
+		Remedy:  "restore the majority of each shard of the country, and open a pending port with `chainlog shard create`; the leader then records their keys, and otherwise logs why it cannot",
 	})
 }
 
-// isBackfillDue is isBackfillPending, and also true if the shard must start charging revocations.
+// isBackfillDue is isBackfillPending, and also true if the shard must start charging revocations. It is false until a port is open.
 func (s *Runner) isBackfillDue() bool {
 	s.verifierMutex.Lock()
 	s.updateBackfillStatus()
-	needsAccounts := s.applier.GetVerifier().GetRevocations().NeedsAccounts()
+	state := s.applier.GetVerifier()
+	isOpen, needsAccounts := !state.GetInheritance().IsPending, state.GetRevocations().NeedsAccounts()
 	s.verifierMutex.Unlock()
-	return s.isBackfillPending() || needsAccounts && s.hasKeyEntries()
+	return isOpen && (s.isBackfillPending() || needsAccounts && s.hasKeyEntries())
 }
 
 // runBackfill appends the backfill entries that the shard lacks whenever this replica leads.

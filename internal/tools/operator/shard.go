@@ -85,6 +85,9 @@ func (o *Operator) planCreation(ctx context.Context, state *registry.State, name
 		if err := o.checkCreatorIsInheritable(ctx, state); err != nil {
 			return nil, err
 		}
+		if err := o.waitForFinalBackfill(ctx, state); err != nil {
+			return nil, err
+		}
 		if err := o.checkGrantsAreReadable(ctx); err != nil {
 			return nil, err
 		}
@@ -118,6 +121,27 @@ func (o *Operator) checkCreatorIsInheritable(ctx context.Context, state *registr
 		return levelErr
 	}
 	return nil
+}
+
+// waitForFinalBackfill returns once no replica of the country's shard that is at the highest reported position lacks its
+// backfill. A port inherits that lack, and would accept unsigned keys although its genesis has ProvesFacts.
+func (o *Operator) waitForFinalBackfill(ctx context.Context, state *registry.State) error {
+	if state.GetFeatureLevel() < entry.FeatureLevelProvedFacts {
+		return nil
+	}
+	return o.waitUntil(ctx, func() (string, error) {
+		status, err := GetShardStatus(ctx, o.Client, entry.ShardName(o.Country))
+		var position uint64
+		for _, replica := range status.Replicas {
+			position = max(position, replica.report.GetPosition())
+		}
+		if slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool {
+			return replica.report.GetPosition() == position && lacksBackfill(replica.report.GetProblems())
+		}) {
+			return fmt.Sprintf("the backfill of shard %s, which needs a majority of each shard", o.Country), err
+		}
+		return "", err
+	})
 }
 
 // checkGrantsAreReadable fails if the country's shard cannot serve the records of its live grants, as after a restore from the

@@ -154,7 +154,7 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 				return "node " + report.NodeName + " to apply the feature level", nil
 			}
 			for _, shard := range report.GetShards() {
-				if slices.ContainsFunc(shard.GetProblems(), func(problem *api.Problem) bool { return problem.GetCode() == keyhistory.ProblemBackfillPending }) {
+				if lacksBackfill(shard.GetProblems()) {
 					return "node " + report.NodeName + " to record the keys of rotated and flattened grants", nil
 				}
 			}
@@ -162,4 +162,8 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 		return "", nil
 	})
 	return status, err
+}
+
+func lacksBackfill(problems []*api.Problem) bool {
+	return slices.ContainsFunc(problems, func(problem *api.Problem) bool { return problem.GetCode() == keyhistory.ProblemBackfillPending })
 }
