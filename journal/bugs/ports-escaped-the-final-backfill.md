@@ -14,3 +14,5 @@ accepted issuer keys, although its genesis has change 17.
 **Cost.** `upgrade finalize` does not succeed until every port is open. Until the backfill, opening a port needs a majority of each shard.
 
 **Not covered.** The command makes the second check, from the replicas' reports. Nodes admit such a port from a program that builds the registry entry itself.
+
+The test that found the second case expected `shard create` to succeed or be refused at once. It now repeats the command after the other shard's recovery, and still requires a port without unsigned keys.
