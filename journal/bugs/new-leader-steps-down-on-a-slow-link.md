@@ -9,6 +9,7 @@ With 0.3 s each way, the first receipt took 3 s. An established leader keeps sav
 needs a round trip, and that limit has no backoff. `handleNewLeader` also resets `termCount` at each win, so the next election repeats the timeouts that were too short.
 
 **Fix.** The library checks the quorum after 20 heartbeats. If a majority's nodes are alive and has answered none of 10, the other 10 are 500 ms apart, or 5 s while the links to it are late.
+A voter whose node reports another Raft ID does not count as alive. Without that, a leader whose followers were emptied stayed for up to 11 s, and `recover` was refused meanwhile (`TestLeaderDoesNotAwaitVotersWhoseDisksAreReplaced`).
 
 **Test.** `TestMajorityWithALongRoundTripElectsALeaderThatStays` was the expected failure, and now also has a round trip of 4 s.
 

@@ -151,10 +151,10 @@ func (l *leaderState) needsHeartbeat() bool {
 }
 
 // isAwaitingLiveQuorum reports whether unansweredHeartbeatInterval applies.
-func (l *leaderState) isAwaitingLiveQuorum() bool {
-	return !l.membership.hasQuorumOf(func(id uint64) bool {
-		return id == l.state.id || !isPlaceholder(id) && l.getFollower(id).unansweredTickCount < checkQuorumHeartbeats/2
-	}) && l.hasLiveQuorum()
+func (r *Replica) isAwaitingLiveQuorum() bool {
+	return !r.membership.hasQuorumOf(func(id uint64) bool {
+		return id == r.state.id || !isPlaceholder(id) && r.leadership.getFollower(id).unansweredTickCount < checkQuorumHeartbeats/2
+	}) && r.membership.hasQuorumOf(func(id uint64) bool { return r.getPeer(getNode(id)).IsAlive && !r.planner.isReplaced(id) })
 }
 
 func (r *Replica) tickLeader() {
@@ -168,7 +168,7 @@ func (r *Replica) tickLeader() {
 	}
 	r.proposeCheckpointTimer()
 	elapsed := r.now.Monotonic - l.heartbeatAt
-	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && l.needsHeartbeat() && (elapsed >= unansweredHeartbeatInterval && !l.hasLateMajority() || !l.isAwaitingLiveQuorum()) {
+	if elapsed >= idleHeartbeatInterval || elapsed >= heartbeatInterval && l.needsHeartbeat() && (elapsed >= unansweredHeartbeatInterval && !l.hasLateMajority() || !r.isAwaitingLiveQuorum()) {
 		l.heartbeatAt = r.now.Monotonic
 		for i := range l.followers {
 			l.followers[i].unansweredTickCount++

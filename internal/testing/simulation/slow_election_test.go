@@ -36,3 +36,15 @@ func TestElectionTakesFewSyncsOfASlowVoter(t *testing.T) {
 	// The request and the vote each wait for a sync.
 	testutil.RequireNoError(t, replaceLeader(t, 12*syncDelay, func(s *transcript) { s.a.syncDelay, s.c.syncDelay = syncDelay, syncDelay }))
 }
+
+func TestLeaderDoesNotAwaitVotersWhoseDisksAreReplaced(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		for _, follower := range []*node{s.a, s.c} {
+			follower.wipeDisk()
+			follower.start()
+		}
+		s.require(s.runUntil(3*time.Second, func() bool { return !s.b.getStatus().IsLeader }), "B still leads after 3 s")
+		s.requireRecoverSuccess(s.b, s.acceptLossAfterLatestHead())
+		s.requireRecovery()
+	})
+}
