@@ -130,7 +130,7 @@ func (c *Client) planKeys(ctx context.Context, shard entry.ShardName, spellings 
 
 // addAbandonedKeys adds those of keys that have no event to plan, if a recovery of its shard has given up the
 // records of a node that is still registered. That node may be down, so nothing shows which keys it has.
-func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys []string) error {
+func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys []string, hasAllTargets bool) error {
 	unmatchedKeys := ListUnmatchedKeys(keys, []ErasurePlan{*plan})
 	if len(unmatchedKeys) == 0 {
 		return nil
@@ -153,7 +153,7 @@ func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys [
 	if !plan.CoversAbandonedKeys && state.MayHaveUnlistedSpellings(plan.Shard) {
 		plan.CoversAbandonedKeys = c.mayHaveFormerReplica(ctx, state, plan.Shard)
 	}
-	if !plan.CoversAbandonedKeys {
+	if !plan.CoversAbandonedKeys || hasAllTargets {
 		return nil
 	}
 	shardID, err := c.GetShardID(ctx, plan.Shard)

@@ -56,9 +56,9 @@ func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]Er
 		index := slices.Index(r.Shards, shard)
 		if len(r.Keys) > 0 {
 			plan, errs[index] = c.planKeys(ctx, shard, spellings, r.CoversUnmatchedKeys)
-			if errs[index] == nil && !r.CoversUnmatchedKeys {
+			if errs[index] == nil {
 				plan.Shard = shard
-				spellingErrs[index] = cmp.Or(spellingErrs[index], c.addAbandonedKeys(ctx, &plan, r.Keys))
+				spellingErrs[index] = cmp.Or(spellingErrs[index], c.addAbandonedKeys(ctx, &plan, r.Keys, r.CoversUnmatchedKeys))
 			}
 		} else if len(events[shard]) > 0 {
 			plan, errs[index] = c.planEvents(ctx, shard, events[shard])

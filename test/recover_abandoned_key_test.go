@@ -82,6 +82,7 @@ func TestEraseCoversAKeyThatOnlyAFormerReplicaHasAtTheFirstFeatureLevel(t *testi
 	f.MustStart(f.current, f.lagging, f.incoming)
 	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
 	f.MustRun("", "erase", "nl/rtm", "--key", "unknown while the former replica is down")
+	f.MustRun("", "erase", "nl/rtm", "--key", "abandoned", "--prepare", filepath.Join(t.TempDir(), "proposal"))
 	f.MustStart(f.outgoing)
 	f.MustRun("", "erase", "nl/rtm", "--key", "abandoned")
 	appendForReceipts(t, f.Cluster, 60)

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
@@ -32,6 +33,24 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 		return request, evidence, nil
 	}
 	version := n.registry.GetVersion()
+	ownShards, err := n.env.Store.ListShards()
+	if err != nil {
+		return nil, evidence, err
+	}
+	evidence.StoredShards = map[entry.ShardName]string{}
+	addStoredShard := func(name entry.ShardName, nodeName string) {
+		if !name.IsRegistry() && !registrycopy.IsStorageName(name, version.GetName()) {
+			evidence.StoredShards[name] = nodeName
+		}
+	}
+	for _, name := range ownShards {
+		addStoredShard(name, n.config.Name)
+	}
+	for _, status := range statuses {
+		for _, name := range status.GetStoredShards() {
+			addStoredShard(entry.ShardName(name), status.NodeName)
+		}
+	}
 	evidence.RegistryCopy = &recovery.RegistryCopy{Records: storage.Copy{Records: n.registry.GetStore()}, TrustedSets: append(version.ListSetDigests(), n.config.TrustedReplicaSets...)}
 	if version.Size > 0 {
 		evidence.RegistryCopy.Head, err = proof.ParseHead(version.Note)

@@ -53,6 +53,8 @@ type NodeEvidence struct {
 	RegistryCopy *RegistryCopy
 	// MissingStoreErr, unless nil, names a peer that has an object store which this node lacks.
 	MissingStoreErr error
+	// StoredShards maps each data shard that a node stores to that node's name. It is nil unless the shard is a registry.
+	StoredShards map[entry.ShardName]string
 }
 
 // Review is the Raft log with all its entries applied, and the peers' answers. [replica.RecoveryReview] implements it.
@@ -106,7 +108,7 @@ func Collect(ctx context.Context, input Input) (*Evidence, error) {
 		}
 		return listObjects(ctx, input.Store.GetCurrentLog())
 	})
-	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review}
+	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review, StoredShards: input.StoredShards}
 	// Decide refers any other node to the one with the most recent log.
 	if input.Review.CheckLogRecency() == nil || input.Store.GetSalvagedPosition() > applied {
 		evidence.Store = c.collectStoreContent(ctx)

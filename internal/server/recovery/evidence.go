@@ -22,7 +22,9 @@ import (
 // Evidence is what one node knows of a shard without a leader.
 type Evidence struct {
 	NodeName string
-	Survey   Survey
+	// StoredShards is that of NodeEvidence.
+	StoredShards map[entry.ShardName]string
+	Survey       Survey
 	// Applied is the replica's applied records, and Log those followed by the unapplied entries of its Raft log.
 	Applied, Log History
 	// CommittedPosition is the last position of Log that is known to be committed.

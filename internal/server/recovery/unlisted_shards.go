@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
@@ -43,4 +44,19 @@ func (s *StoreContent) findUnlistedShards(chosen History) error {
 		return nil
 	}
 	return fmt.Errorf("the objects in %q are of shards that this registry does not list; bring back a disk or backup with a longer one, or move them away if they are abandoned", unlisted)
+}
+
+// checkStoredShards fails if a node stores a shard that the registry of plan does not list, unless the request names plan's end.
+// That shows a longer registry than the request's heads.
+func (d *decision) checkStoredShards(plan *Plan) error {
+	if len(d.StoredShards) == 0 || !d.request.AcceptsLossAfterHeads || d.request.AcceptsLossAfter(plan.Position) || plan.Position == 0 {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.StoredShards)) {
+		if _, isListed := plan.state.GetRegistry().GetShard(name); !isListed {
+			return entry.Errorf(entry.CodeUnsafeChange, "node %s stores shard %s, which the registry up to position %d does not list; save that disk, "+
+				"and bring back a disk or backup with a longer registry, or give up that shard with %s", d.StoredShards[name], name, plan.Position, d.formatAcceptance(plan.Position))
+		}
+	}
+	return nil
 }

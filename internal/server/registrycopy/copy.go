@@ -107,7 +107,8 @@ func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, tr
 	err := c.load(store, first)
 	if storage.IsCorruption(err) || entry.GetCode(err).IsIntegrityFailure() {
 		logger.Warn("the copy of the registry is damaged; reading it again from other nodes", "error", err)
-		if err = store.RemoveShard(getStorageName(c.name)); err == nil {
+		// It may be the last copy of its intact records.
+		if err = store.QuarantineShard(getStorageName(c.name), getStorageName(c.name)); err == nil {
 			err = c.load(store, first)
 		}
 	}
