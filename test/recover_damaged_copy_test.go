@@ -1,10 +1,13 @@
 package test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,4 +71,33 @@ func TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists(t *testing.T)
 		return result.ExitCode == 0 || err != nil
 	})
 	testutil.ExpectFailure(t, "cannot use the survivor", err)
+}
+
+func TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
+	replicas, others := partitionNodes(t, cluster, "nl/_registry")
+	survivor := others[0]
+	cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[2].Name, "--to", survivor.Name)
+	cluster.MustRun("", "status", "--wait")
+	cluster.MustRun("", "compact", "nl/*") // wipes the write-ahead logs
+	survivor.Stop()
+	wipeNodes(t, replicas...)
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "*registry*", "state*"))) {
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	}
+	cluster.MustStart(cluster.Nodes...)
+	keyFile := filepath.Join(filepath.Dir(survivor.Command[slices.Index(survivor.Command, "--config")+1]), "node.key")
+	acceptance, offer := "nl/_registry=0", regexp.MustCompile(`nl/_registry=\d+`)
+	var err error
+	harness.WaitUntil(t, "recover succeeds, or a learner finds no source of the records", func() bool {
+		result := cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", acceptance, "--key-file", keyFile, "--lost-node", replicas[2].Name, "--timeout", "15s")
+		t.Log(result)
+		acceptance = cmp.Or(offer.FindString(result.Stderr), acceptance)
+		if result.ExitCode != 0 && strings.Contains(result.Stderr, "needs no recovery") && strings.Contains(string(testutil.Must(os.ReadFile(replicas[0].LogFile))), "holds positions 1 to 0") {
+			err = errors.New("the learners do not fetch the records from their leader")
+		}
+		return result.ExitCode == 0 || err != nil
+	})
+	testutil.ExpectFailure(t, "do not fetch the records", err)
 }
