@@ -115,8 +115,9 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	command := cluster.Nodes[1].Command
 	cluster.MustRun("", "restore", "nl/_registry", directory, "--config", command[slices.Index(command, "--config")+1])
 	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "stores shard nl/vli", "nl/_registry", "--head", filepath.Join(directory, "heads"))
 	harness.WaitUntil(t, "the country resumes", func() bool {
-		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads")).ExitCode == 0
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(directory, "heads"), "--accept-loss-after", "nl/_registry=1").ExitCode == 0
 	})
 	// `status --wait` would succeed only until the survivor first wipes its write-ahead log, 10 s after its start.
 	harness.WaitUntil(t, "every shard is healthy, but for the lost shard's entries", func() bool {
