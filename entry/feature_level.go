@@ -12,12 +12,11 @@ const (
 	FeatureLevelRecordedFacts
 	// FeatureLevelPrunedCreator adds the import of a shard whose creator's grant a checkpoint has pruned, and unsequenced splits.
 	FeatureLevelPrunedCreator
-
 	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
-	FeatureLevelProvedFacts = FeatureLevelPrunedCreator
+	FeatureLevelProvedFacts
 
 	// LatestFeatureLevel is the highest level that this program supports.
-	LatestFeatureLevel = FeatureLevelPrunedCreator
+	LatestFeatureLevel = FeatureLevelProvedFacts
 )
 
 // SetFeatureLevel raises the country's feature level.

@@ -2,6 +2,7 @@ package verifier_test
 
 import (
 	"bytes"
+	"errors"
 	"encoding/json"
 	"maps"
 	"os"
@@ -170,6 +171,35 @@ func TestNodesAdmitProvedFactsOnlyFromTheirFeatureLevel(t *testing.T) {
 			t.Errorf("the %s entry needs level %d, expected %d", e.Kind, level, entry.FeatureLevelProvedFacts)
 		}
 	}
+}
+
+func TestNodesRequireProvedFactsOfANewShardFromTheirFeatureLevel(t *testing.T) {
+	t.Parallel()
+	for _, level := range []entry.FeatureLevel{entry.FeatureLevelPrunedCreator, entry.FeatureLevelProvedFacts} {
+		for _, provesFacts := range []bool{false, true} {
+			country := logtest.NewCountryAtLevel(t, level, "nl")
+			country.ProvesFacts = provesFacts
+			state := country.GetRegistry()
+			err := state.CheckAdmission([]entry.Change{entry.CreateShard{Genesis: country.CreateShard("nl").GetRecord(1).Data}})
+			if isRefusalExpected := level == entry.FeatureLevelProvedFacts && !provesFacts; (err != nil) != isRefusalExpected {
+				t.Errorf("at level %d, a genesis with ProvesFacts %t has the refusal %v", level, provesFacts, err)
+			}
+		}
+	}
+}
+
+func TestPortFromBeforeProvedFactsStaysPendingIfItsLeaderOmitsARevocation(t *testing.T) {
+	t.Parallel()
+	country := logtest.NewCountryAtLevel(t, entry.FeatureLevelRecordedFacts, "nl").CreateShard("nl")
+	requireVerdict(t, country.AppendData(country.Admin.SignRevocation(getNamedKey("stolen")).Encode()), "")
+	f := &provedFactsFixture{port: country.CreatePendingPort("nl/rtm")}
+	f.proposed = testutil.Must(verifier.BuildInheritance(country.AppendSplit(f.port)))
+	f.appendAlteredImport(func(parts []*entry.Inherit) { parts[len(parts)-2] = nil })
+	var err error
+	if state := f.port.CopyVerifier(); !state.GetInheritance().IsPending && len(state.GetRevocations().ListRevocationsOf(getNamedKey("stolen"))) == 0 {
+		err = errors.New("the port opened without the revocation")
+	}
+	testutil.ExpectFailure(t, "the port opened without the revocation", err)
 }
 
 func (f *provedFactsFixture) buildMalformedVectors() []malformedVector {

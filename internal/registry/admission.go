@@ -9,8 +9,8 @@ import (
 // MaxWitnesses is the number of witnesses above which CheckAdmission refuses another.
 const MaxWitnesses = 32
 
-// CheckAdmission refuses changes that register a removed node's key, set an unknown feature level, or list more than MaxWitnesses witnesses.
-// These are not rules of the log, which may already hold such entries.
+// CheckAdmission refuses changes that register a removed node's key, set an unknown feature level, list more than MaxWitnesses witnesses,
+// or create a shard without ProvesFacts at a level that has it. These are not rules of the log, which may already hold such entries.
 func (s *State) CheckAdmission(changes []entry.Change) *entry.Error {
 	witnesses := maps.Clone(s.witnesses)
 	for _, change := range changes {
@@ -24,6 +24,11 @@ func (s *State) CheckAdmission(changes []entry.Change) *entry.Error {
 		case entry.SetFeatureLevel:
 			if change.Level > entry.LatestFeatureLevel {
 				return entry.Errorf(entry.CodeUnsupportedVersion, "feature level %d is above %d, the highest that this program supports", change.Level, entry.LatestFeatureLevel)
+			}
+		case entry.CreateShard:
+			decoded, err := entry.Decode(change.Genesis)
+			if err == nil && decoded.Genesis != nil && !decoded.Genesis.ProvesFacts && s.GetFeatureLevel() >= entry.FeatureLevelProvedFacts {
+				return entry.Errorf(entry.CodeInvalidConfiguration, "the genesis of %s lacks proved facts, which feature level %d requires; run 'chainlog shard create %[1]s' again", decoded.Genesis.Name, s.GetFeatureLevel())
 			}
 		case entry.PutWitness:
 			witnesses[change.Name] = change.Witness

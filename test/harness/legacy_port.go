@@ -7,7 +7,7 @@ import (
 )
 
 // CreatePortWithoutSplit creates a port as releases before feature level 2 did, on the nodes of the registry.
-// Its only grant is that of creator's key.
+// Its only grant is that of creator's key. At the latest level, where nodes admit no other genesis, it has ProvesFacts.
 func (c *Cluster) CreatePortWithoutSplit(creator *client.Client, port entry.ShardName) {
 	c.t.Helper()
 	ctx, signer, registryName := NewContext(c.t), creator.GetSigner(), entry.GetRegistryName(port.GetCountry())
@@ -15,8 +15,7 @@ func (c *Cluster) CreatePortWithoutSplit(creator *client.Client, port entry.Shar
 	root, _ := state.GetGrant(entry.RootGrant)
 	genesis, _, err := entry.BuildGenesis(entry.Genesis{
 		Name: port, Roots: root.Roots, Creator: state.ListGrantsOf(signer.GetPublicKey())[0].Grant,
-		// Only in an upgraded country can such a port have flattened copies, and so need a backfill entry.
-		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts && !state.GetRegistry().IsUpgraded(),
+		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts,
 	}, signer)
 	testutil.RequireNoError(c.t, err)
 	registry, _ := state.GetRegistry().GetShard(registryName)

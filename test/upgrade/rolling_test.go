@@ -24,11 +24,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// The released commits. The nodes and writers of the last two can run beside this one's.
+// The released commits. The nodes and writers of all but the first can run beside this one's.
 const (
 	firstRelease    = "85b67b10b040"
 	previousRelease = "c66c6c60ddc0"
 	latestRelease   = "9733fbdfae7e"
+	level3Release   = "6ee425e9bfd5"
 )
 
 // buildRelease needs a checkout with commit, unlike a source archive.
@@ -54,7 +55,7 @@ func buildRelease(t *testing.T, commit string) string {
 // startPreviousCluster starts a country that executable has created, with that program on each node and view.
 func startPreviousCluster(t *testing.T, executable, commit string) *harness.Cluster {
 	harness.LockFixedPorts(t, commit)
-	basePort := map[string]string{previousRelease: "9740", latestRelease: "9780"}[commit]
+	basePort := map[string]string{previousRelease: "9740", latestRelease: "9780", level3Release: "9820"}[commit]
 	directory := t.TempDir()
 	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", basePort)
 	output := testutil.Must(dev.StdoutPipe())
@@ -150,6 +151,10 @@ func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 
 func TestLatestReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	checkRollingUpgrade(t, latestRelease, entry.FeatureLevelRecordedFacts)
+}
+
+func TestLevel3ReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+	checkRollingUpgrade(t, level3Release, entry.FeatureLevelPrunedCreator)
 }
 
 // checkRollingUpgrade upgrades a country that the release at commit has created, at its highest feature level.

@@ -310,7 +310,7 @@ type ConditionalEntry struct {
 	IfUnchangedSince uint64 `protobuf:"varint,95,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3" json:"if_unchanged_since,omitempty"`
 	// Up to 16,384 key hashes, concatenated.
 	WatchedKeyHashes []byte `protobuf:"bytes,96,opt,name=watched_key_hashes,json=watchedKeyHashes,proto3" json:"watched_key_hashes,omitempty"`
-	// The stored keys of the events that the tombstone has hold references to. From feature level 3, each reference needs its key.
+	// The stored keys of the events that the tombstone has hold references to. Each reference needs its key.
 	HoldKeys      [][]byte `protobuf:"bytes,97,rep,name=hold_keys,json=holdKeys,proto3" json:"hold_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

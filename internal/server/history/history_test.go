@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -242,6 +243,23 @@ func TestCatchUpSkipsEvictedRecordsWithOnePeer(t *testing.T) {
 	if _, hasSkipped, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err != nil || !hasSkipped {
 		t.Fatalf("the catch-up returned hasSkipped %t and %v", hasSkipped, err)
 	}
+}
+
+// A faulty leader is the only peer. It states the target, and claims that the records before its checkpoint are evicted.
+func TestCatchUpRefusesAnInventedCheckpoint(t *testing.T) {
+	log := newTestLog(t)
+	invented := log.Fork(log.kept)
+	invented.Admin.Delegate(entry.Grant{Subject: "invented", Permissions: entry.PermissionAppend})
+	checkpoint := invented.AppendCheckpoint()
+	leader := evictedPeer{testPeer{logtest.Copy{Log: invented}, invented.GetVerdict(checkpoint).State}, checkpoint - 1}
+	target := invented.GetHead()
+	target.Signatures = nil
+	catchUp := CatchUp{Target: target, Peers: []Peer{leader}, MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
+	var failure error
+	if state, _, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err == nil {
+		failure = fmt.Errorf("the replica took %d grants without their records or a signed head", len(state.ListGrants()))
+	}
+	testutil.ExpectFailure(t, "without their records or a signed head", failure)
 }
 
 func TestScrubThatEndedInTheFutureIsDue(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 //
 // All versions have one layout. The version rises whenever an earlier program would judge a logged entry
 // differently, and so replay the log into another chain: 2 for conditions, 3 for conditions on several
-// spellings, and 4 for feature levels 2 and 3.
+// spellings, and 4 for feature levels 2 to 4.
 const (
 	minFormatVersion = 1
 	formatVersion    = 4
