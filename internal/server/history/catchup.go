@@ -52,6 +52,8 @@ type CatchUp struct {
 	MinCompletePeers int
 	// Lookahead may be nil. Passing that of a failed Run saves its work.
 	Lookahead *Lookahead
+	// CheckSkipped, if not nil, can refuse the records that Run verifies and does not pass to StoreBatch.
+	CheckSkipped func([]batch.Record) error
 	// StoreBatch receives the replayed records.
 	StoreBatch func(batch.Verified) error
 	Logger     *slog.Logger
@@ -89,7 +91,7 @@ func (c CatchUp) Run(ctx context.Context, state *verifier.Verifier) (_ *verifier
 func (c CatchUp) skipWithoutCheckpoint(ctx context.Context, current *verifier.Verifier) (_ *verifier.Verifier, hasSkipped bool, _ error) {
 	state, err := verifier.Restore(current.EncodeState())
 	if err == nil {
-		err = c.newCopies(current).ReplayIgnoringStubs(ctx, state, c.Target.Size, checkVerdicts)
+		err = c.newCopies(current).ReplayIgnoringStubs(ctx, state, c.Target.Size, c.checkSkippedBatch)
 	}
 	return state, true, err
 }
@@ -162,7 +164,7 @@ func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *v
 	if state.GetPosition() <= current.GetPosition() {
 		return nil, entry.Errorf(entry.CodeInvalidState, "received a state at position %d, expected one after position %d", state.GetPosition(), current.GetPosition())
 	}
-	return state, c.newCopies(current).ReplayFromCheckpoint(ctx, state, c.Target.Size, checkVerdicts)
+	return state, c.newCopies(current).ReplayFromCheckpoint(ctx, state, c.Target.Size, c.checkSkippedBatch)
 }
 
 func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier, last uint64) error {
@@ -187,6 +189,13 @@ func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier, la
 		}
 	}
 	return nil
+}
+
+func (c CatchUp) checkSkippedBatch(verified batch.Verified) error {
+	if err := checkVerdicts(verified); err != nil || c.CheckSkipped == nil {
+		return err
+	}
+	return c.CheckSkipped(verified.GetRecords())
 }
 
 // checkVerdicts fails for an invalid entry, to which an honest replica gives no position.

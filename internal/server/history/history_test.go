@@ -245,6 +245,27 @@ func TestCatchUpSkipsEvictedRecordsWithOnePeer(t *testing.T) {
 	}
 }
 
+func TestCatchUpChecksTheRecordsThatItSkips(t *testing.T) {
+	log, refusal := newTestLog(t), entry.Errorf(entry.CodeInvalidHead, "refused by CheckSkipped")
+	for name, peer := range map[string]Peer{
+		"from a checkpoint":    evictedPeer{log.newHonestPeer(), log.checkpoint - 1},
+		"without a checkpoint": falselyEvictedPeer{evictedPeer{log.newWithholdingPeer(), log.checkpoint - 1}},
+	} {
+		catchUp := CatchUp{Target: log.GetHead(), Peers: []Peer{peer}, MaxReplayedRecords: 1000, Logger: discardLogger, StoreBatch: func(batch.Verified) error { return nil }}
+		catchUp.CheckSkipped = func([]batch.Record) error { return refusal }
+		if _, _, err := catchUp.Run(t.Context(), verifier.New(log.ID)); !errors.Is(err, refusal) {
+			t.Errorf("%s: the catch-up returned %v, expected %v", name, err, refusal)
+		}
+	}
+}
+
+// falselyEvictedPeer serves the records that it reports as evicted.
+type falselyEvictedPeer struct{ evictedPeer }
+
+func (p falselyEvictedPeer) ReadPage(ctx context.Context, from, to, treeSize uint64) ([]byte, []entry.Hash, error) {
+	return p.Peer.ReadPage(ctx, from, to, treeSize)
+}
+
 // A faulty leader is the only peer. It states the target, and claims that the records before its checkpoint are evicted.
 func TestCatchUpRefusesAnInventedCheckpoint(t *testing.T) {
 	log := newTestLog(t)

@@ -56,7 +56,7 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	sources := s.listCatchUpSources(snapshot)
 	catchUp := history.CatchUp{
 		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(sources), LatePeers: s.connectLatePeers(sources),
-		MaxReplayedRecords: s.env.MaxReplayedRecords, Lookahead: &s.lookahead, StoreBatch: s.storeFetched, Logger: s.logger,
+		MaxReplayedRecords: s.env.MaxReplayedRecords, Lookahead: &s.lookahead, CheckSkipped: s.checkFetchedHeads, StoreBatch: s.storeFetched, Logger: s.logger,
 	}
 	if storeCount := s.store.GetObjectStoreCount(); s.store.GetPosition() == 0 && storeCount < storage.MaxObjectStoreCount {
 		if err := history.CheckPeersHaveNoOtherStores(s.ctx, catchUp.Peers, storeCount); err != nil {
