@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -25,21 +24,21 @@ func TestSalvagedFormerReplicaKeepsRecordsThatARecoveryGaveUp(t *testing.T) {
 	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
 	f.waitForFullReplication(t)
 	salvageStore(t, f.outgoing, shardID)
+	// The write-ahead log could refill the store, which would leave no set-aside records.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(f.outgoing.DataDirectory, "wal")))
 
 	f.MustStart(f.outgoing)
 	hasRecords := func() bool { return hasFileWithText(t, filepath.Join(f.outgoing.DataDirectory, "storage"), payload) }
-	requireFork := func(descriptions ...string) {
+	requireFork := func(description string) {
 		t.Helper()
-		harness.WaitUntil(t, fmt.Sprintf("the former replica reports one of %q", descriptions), func() bool {
+		harness.WaitUntil(t, "the former replica reports "+description, func() bool {
 			if !hasRecords() {
 				t.Fatal("the node has deleted the abandoned records")
 			}
-			status := f.Run("", "status").Stdout
-			return slices.ContainsFunc(descriptions, func(description string) bool { return strings.Contains(status, description) })
+			return strings.Contains(f.Run("", "status").Stdout, description)
 		})
 	}
-	// The write-ahead log can refill the store before the replica hears of the recovery. It then has no set-aside records.
-	requireFork("has set aside records", "which the recovered shard has not reached")
+	requireFork("has set aside records")
 	appendForReceipts(t, f.Cluster, 60)
 	requireFork(", but node ")
 

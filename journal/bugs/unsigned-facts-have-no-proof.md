@@ -11,7 +11,7 @@ While fixing that, a third way appeared: no replica checked the signatures on an
 
 - A port with it also imports the checkpoint's encoded state. The end is valid only if that has the start's state hash, and exactly the imported facts and epoch number.
 - Any other shard with it starts as after its final backfill, which also tracks every rotation. That needed no new field of the state.
-- At level 3 the nodes give each older shard, the registry too, its final backfill. Every replica reports `backfill_pending` until then, and `upgrade finalize` waits for that.
+- At level 4 the nodes give each older shard, the registry too, its final backfill. Every replica reports `backfill_pending` until then, and `upgrade finalize` waits for that.
 - A pending port's replicas drop a start whose head the country's shard did not sign: in the leader's append, in a follower's bundle and in a catch-up. That is no verdict, since their copies of the registry can lag.
 - A start with the same state hash now discards a partial import. The strict end would otherwise let one faulty leader keep a port pending for good.
 - `audit` compares the older entries with their origin.
@@ -24,13 +24,13 @@ The TypeScript verifier also accepted a second fact with one grant's former keys
 | The operator signs the facts after the split | A killed command would leave the port pending. |
 | The country's replica keys in the port's genesis | A move before the split would strand the port. |
 
-**What no fix can reach.** Until an older shard's log has its final backfill, its verdicts are the released ones, and its leader chooses what precedes that entry. `TestLeaderCannotEndAGrantByInventingItsIssuerKeyBeforeTheFinalBackfill` is the expected failure. An audit finds a false key there.
+**What no fix can reach.** Until an older shard's log has its final backfill, its verdicts are the released ones, and its leader chooses what precedes that entry. `TestLeaderCannotEndAGrantByInventingItsIssuerKeyBeforeTheFinalBackfill` and `TestPortFromBeforeProvedFactsStaysPendingIfItsLeaderOmitsARevocation` are the expected failures. An audit finds a false key there.
 It cannot find an omitted issuer key, because no record says that a grant is a copy. A port's majority can still sign an import under an invented head; consumers from the genesis and audits refuse that.
 
-**Not covered.** From reading, a replica that starts from a peer's checkpoint sees no start of the import, and takes that state's grants until its backfill. That holds for every shard, and is among the [suspected faults](../suspected-faults.md).
+**Not covered.** From reading, a replica that starts from a peer's checkpoint sees no start of the import, and takes that state's grants until its backfill. That holds for every shard, and is [open](catch-up-skipped-the-inherited-head.md).
 
 **Tests.** `TestPortStaysPendingIfItsLeaderOmitsARevocation` and `TestLeaderCannotEndAGrantByInventingItsIssuerKey` were expected failures. `testdata/proved_facts_vectors.json` gives TypeScript the same cases.
 `TestOneReplicaCannotCommitAnImportUnderAnUnsignedHead`, `TestAuditCompares*` and the rolling upgrades cover the rest.
 
-**Cost.** Two additions to the format of feature level 3. An import grows by the country's state, which the earlier measurement puts at 1.3 MB beside 5.4 MB for 20,000 grants, and repeats its facts.
+**Cost.** Two additions to the format, which are feature level 4. An import grows by the country's state, which the earlier measurement puts at 1.3 MB beside 5.4 MB for 20,000 grants, and repeats its facts.
 Each new shard charges revocations to accounts from its start. `upgrade finalize` from level 2 needs a leader in every shard. An audit of an older port reads one checkpoint of the country's shard.
