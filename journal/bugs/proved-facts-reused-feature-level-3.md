@@ -9,6 +9,8 @@ Clients of 6ee425e9 were admitted and misread the registry. `status --wait` fail
 
 **Fix.** Proved facts are level 4. One `upgrade finalize` reaches it from any level. The other additions since 6ee425e9 need no level: upgraded nodes check `hold_keys` at every level, and level 4 excludes the nodes that do not.
 
+The `fsck` of 6ee425e9 also called a backup with change 17 damaged, and its `restore` omitted the port. Backups now have version 3, which it refuses (`TestLevel3ReleaseRefusesNewFormats`).
+
 **A gap that the same test found by reading.** Only the command put change 17 in a genesis, so a Go caller, or a `shard create` that overlapped `upgrade finalize`, could create an unproved port. Nodes at level 4 now refuse that.
 It is a rule of admission, so an entry that was admitted just before the level applied can still follow it. That shard gets a final backfill like an older one.
 

@@ -59,7 +59,8 @@ func startFixtureBeforeUpgrade(t *testing.T) (*fixture, *devcluster.Process) {
 
 func TestStatusReportsABackfillThatWaitsForAnotherShard(t *testing.T) {
 	f, spare := startFixtureBeforeUpgrade(t)
-	f.MustRun("", "upgrade", "finalize", "nl")
+	// At a later level, a new shard needs no backfill.
+	testutil.Must(f.Client.Configure(harness.NewContext(t), "nl", entry.SetFeatureLevel{Level: entry.FeatureLevelPrunedCreator}))
 	spare.Stop()
 	f.CreatePortWithoutSplit(f.Client, "nl/ams")
 	harness.WaitUntil(t, "status reports the backfill", func() bool { return strings.Contains(f.Run("", "status").Stdout, keyhistory.ProblemBackfillPending) })
@@ -75,7 +76,8 @@ func TestPortIsNotCreatedBeforeTheFinalBackfillOfItsCountrysShard(t *testing.T) 
 	if source := registry.ListReplicaNodes("nl/rtm")[0].Name; source != spare.Name {
 		f.MustRun("", "shard", "move", "nl/rtm", "--from", source, "--to", spare.Name)
 	}
-	f.MustRun("", "upgrade", "finalize", "nl")
+	// At a later level, a new shard needs no backfill.
+	testutil.Must(f.Client.Configure(harness.NewContext(t), "nl", entry.SetFeatureLevel{Level: entry.FeatureLevelPrunedCreator}))
 	spare.Stop()
 	f.CreatePortWithoutSplit(f.Client, "nl")
 	harness.WaitUntil(t, "status reports the backfill", func() bool { return strings.Contains(f.Run("", "status").Stdout, keyhistory.ProblemBackfillPending) })

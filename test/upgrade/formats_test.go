@@ -21,7 +21,7 @@ type storedFormat struct {
 	hiddenPath string
 	// expectedText is part of a refusal that names the version, and no damage.
 	expectedText string
-	// unawareReleases lack the format.
+	// unawareReleases lack the format, or read its present version.
 	unawareReleases []string
 }
 
@@ -32,16 +32,17 @@ func (r release) listStoredFormats() []storedFormat {
 	withConfig := func(arguments ...string) []string { return append(arguments, "--config", r.ConfigPath) }
 	receiptPaths := testutil.Must(filepath.Glob(r.getPath("new-receipts", "*")))
 	return []storedFormat{
-		{"write-ahead log", serve, filepath.Join(node.DataDirectory, "storage"), "has format version 4", nil},
-		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 3", nil},
+		{"write-ahead log", serve, filepath.Join(node.DataDirectory, "storage"), "has format version 4", []string{level3Release}},
+		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 3", []string{level3Release}},
+		{"registry", serve, "", "is at feature level 4", []string{firstRelease, previousRelease, latestRelease}},
 		{"updated backup", []string{"fsck", "--backup", r.getPath("backup")}, "", versionCode, nil},
 		{"new backup", []string{"fsck", "--backup", r.getPath("new-backup")}, "", versionCode, nil},
 		{"export", withConfig("audit", "--export", r.getPath("export")), "", versionCode, nil},
 		{"proof", withConfig("verify", r.getPath("new.proof")), "", versionCode, nil},
 		{"key history", withConfig("verify", r.getPath("new.history")), "", versionCode, []string{firstRelease}},
 		{"receipt file", withConfig("verify", receiptPaths[0]), "", versionCode, []string{firstRelease}},
-		{"updated outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("outbox")), "", versionCode, nil},
-		{"new outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("new-outbox")), "", versionCode, nil},
+		{"updated outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("outbox")), "", versionCode, []string{level3Release}},
+		{"new outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("new-outbox")), "", versionCode, []string{level3Release}},
 	}
 }
 
@@ -67,7 +68,11 @@ func (r release) checkRefusal(t *testing.T, executable string, format storedForm
 func checkReleaseRefusesNewFormats(t *testing.T, commit string) {
 	t.Parallel()
 	executable := buildRelease(t, commit)
-	r := extractArchive(t, "testdata/"+commit+".zip")
+	archiveCommit := commit
+	if commit == level3Release {
+		archiveCommit = latestRelease
+	}
+	r := extractArchive(t, "testdata/"+archiveCommit+".zip")
 	r.MustStart(r.Nodes...)
 	r.MustRun("", "status", "--wait")
 	r.MustRun("", "upgrade", "finalize", "nl")
@@ -93,6 +98,10 @@ func TestFirstReleaseRefusesNewFormats(t *testing.T) { checkReleaseRefusesNewFor
 
 func TestPreviousReleaseRefusesNewFormats(t *testing.T) {
 	checkReleaseRefusesNewFormats(t, previousRelease)
+}
+
+func TestLevel3ReleaseRefusesNewFormats(t *testing.T) {
+	checkReleaseRefusesNewFormats(t, level3Release)
 }
 
 func TestLatestReleaseRefusesNewFormats(t *testing.T) {

@@ -23,6 +23,8 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 	},
 	entry.FeatureLevelPrunedCreator: {
 		"a port opens after grant 1 of its country's shard has ended",
+	},
+	entry.FeatureLevelProvedFacts: {
 		"a faulty leader can neither omit a revocation from a new port nor end a grant by a backfill entry",
 	},
 }
