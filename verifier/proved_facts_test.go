@@ -2,8 +2,8 @@ package verifier_test
 
 import (
 	"bytes"
-	"errors"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"slices"

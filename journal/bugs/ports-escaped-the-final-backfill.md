@@ -1,4 +1,4 @@
-# Two kinds of port accepted unsigned keys at feature level 3
+# Two kinds of port accepted unsigned keys at feature level 4
 
 **Found by** an independent model-run test of [proved facts](unsigned-facts-have-no-proof.md). No release has it.
 
@@ -7,7 +7,7 @@ accepted issuer keys, although its genesis has change 17.
 
 **Cause.** A pending port reported no `backfill_pending`. A port takes over its predecessor's state, with or without the final backfill.
 
-**Fix.** A pending port without change 17 reports `backfill_pending`, so `upgrade finalize` waits for it. At level 3, `shard create` waits for the backfill of the country's shard before it registers a port.
+**Fix.** A pending port without change 17 reports `backfill_pending`, so `upgrade finalize` waits for it. At level 4, `shard create` waits for the backfill of the country's shard before it registers a port.
 
 **Tests.** `TestUpgradeFinalizeWaitsForTheBackfillOfAPendingPort`, `TestPortIsNotCreatedBeforeTheFinalBackfillOfItsCountrysShard`.
 

@@ -3,6 +3,8 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -78,8 +80,21 @@ func TestPortIsNotCreatedBeforeTheFinalBackfillOfItsCountrysShard(t *testing.T) 
 	}
 	// At a later level, a new shard needs no backfill.
 	testutil.Must(f.Client.Configure(harness.NewContext(t), "nl", entry.SetFeatureLevel{Level: entry.FeatureLevelPrunedCreator}))
+	harness.WaitUntil(t, "nl/rtm has its final backfill", func() bool {
+		state, err := f.Client.GetConfirmedVerifier(harness.NewContext(t), "nl/rtm")
+		return err == nil && state.GetRevocations().HasFinalBackfill()
+	})
+	lastPosition := len(f.ReadLog("nl/rtm"))
 	spare.Stop()
 	f.CreatePortWithoutSplit(f.Client, "nl")
+	// With an empty disk, the spare node reports its support for the level, and nl/rtm has no majority.
+	savedDirectory := filepath.Join(t.TempDir(), "data")
+	testutil.RequireNoError(t, os.Rename(spare.DataDirectory, savedDirectory))
+	f.MustStart(spare)
+	testutil.Must(f.Client.Configure(harness.NewContext(t), "nl", entry.SetFeatureLevel{Level: entry.FeatureLevelProvedFacts}))
+	spare.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(spare.DataDirectory))
+	testutil.RequireNoError(t, os.Rename(savedDirectory, spare.DataDirectory))
 	harness.WaitUntil(t, "status reports the backfill", func() bool { return strings.Contains(f.Run("", "status").Stdout, keyhistory.ProblemBackfillPending) })
 	arguments := []string{"shard", "create", "nl/ams", "--nodes", host}
 	f.Run("", append(arguments, "--timeout", "5s")...)
@@ -87,6 +102,9 @@ func TestPortIsNotCreatedBeforeTheFinalBackfillOfItsCountrysShard(t *testing.T) 
 		t.Fatal("the port was created before the final backfill of nl")
 	}
 	f.MustStart(spare)
+	harness.WaitUntil(t, "nl/rtm is recovered", func() bool {
+		return f.Run("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)).ExitCode == 0
+	})
 	f.MustRun("", arguments...)
 	for record, err := range f.Client.FindRecords(harness.NewContext(t), "nl/ams", client.Query{Kind: entry.KindBackfill}) {
 		t.Fatalf("the port has a backfill entry at position %d, or its search failed: %v", record.Position, err)
