@@ -17,8 +17,13 @@ The link carried 5 to 7 MB for 1 MB of saved entries.
 An independent model-run test then found gaps of 23 to 28 s in 3 of 10 runs, and a follower with a stalled disk that waited 9 to 18 s for an append that it had dropped.
 Both came from guessing by lateness whether a probe was lost. A repeated probe now has no entries, and its answer shows that. The same test noted that a prepended revocation could count as a resend; only events do now.
 
+That left gaps above 20 s in 2 of 12 runs. Each stall of TCP still made the follower fail its forwarded entries, and ignore the leader's appends as if a successor could be elected.
+Without another live majority it now keeps the appends, which alone changed nothing (3 of 12). It also keeps the entries while the link was late and has lost no frame: 16 runs then had gaps of 4 to 16 s, with a median of 8.
+Longer timeouts for shared bundles were tried and dropped. Their first 12 runs passed by chance, since no bundle is shared while the third node is down.
+
 The simulated network has no retransmission timeouts, so only real processes showed the last cause.
 
-**Tests.** `TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink` had 75, 0 and 0 receipts in its three samples before. `TestResendOfAnOverdueEntryIsNotProposedAgain`, `TestRevocationIsProposedAgainWhileItsCopyIsOverdue`, `TestRepeatedProbeHasNoEntries` and `TestAppendsAreRepeatedAfterALossButNotAfterSilence` cover one rule each.
+**Tests.** `TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink` had 75, 0 and 0 receipts in its three samples before. `TestResendOfAnOverdueEntryIsNotProposedAgain`, `TestRevocationIsProposedAgainWhileItsCopyIsOverdue`, `TestRepeatedProbeHasNoEntries`,
+`TestFollowerWithoutAnotherMajorityKeepsTheAppendsOfALeaderThatSuspectsIt`, `TestForwardedBundleOutlastsAStallOfALateLink` and `TestAppendsAreRepeatedAfterALossButNotAfterSilence` cover one rule each.
 
 **Cost.** Where every commit takes over a second, as with very slow disks, a replica admits only 64 KiB of interactive entries at a time. A leader keeps sending to a paused node, up to 16 MiB for each shard, until that connection ends after 3 s.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func TestDelayedHeartbeatResponsesRepeatOneAppendForEachHeartbeat(t *testing.T) {
@@ -103,5 +105,44 @@ func TestRepeatedProbeHasNoEntries(t *testing.T) {
 	g.isolatedNode = 0
 	if g.advanceTime(heartbeatInterval); follower.state.commit != leader.state.commit {
 		t.Errorf("the follower is at index %d after the next heartbeat, expected %d", follower.state.commit, leader.state.commit)
+	}
+}
+
+func TestFollowerWithoutAnotherMajorityKeepsTheAppendsOfALeaderThatSuspectsIt(t *testing.T) {
+	g := newInstantGroup(t)
+	leader, follower := g.replicas[1], g.replicas[2]
+	follower.config.Monitor.ReportDisconnect(3)
+	follower.config.Monitor.updatePeer(1, func(peer *peerRecord) { peer.suspectsUs = true })
+	follower.Tick()
+	leader.Submit(Submission{Prepared: &verifier.Prepared{Data: []byte("entry")}})
+	if g.executeEffects(); follower.log.getLastIndex() != leader.log.getLastIndex() {
+		t.Errorf("the follower's log ends at index %d, expected %d", follower.log.getLastIndex(), leader.log.getLastIndex())
+	}
+}
+
+func TestForwardedBundleOutlastsAStallOfALateLink(t *testing.T) {
+	for _, wasLate := range []bool{false, true} {
+		g := newInstantGroup(t)
+		follower := g.replicas[2]
+		monitor := follower.config.Monitor
+		monitor.ReportDisconnect(3)
+		follower.Submit(Submission{Prepared: &verifier.Prepared{Data: []byte("entry")}, Tag: 1})
+		for _, isStalled := range []bool{true, false} {
+			monitor.updatePeer(1, func(peer *peerRecord) {
+				if peer.suspectsUs = isStalled; wasLate {
+					peer.link.avoidedUntil = time.Hour
+				}
+			})
+			follower.Tick()
+			g.deliverMessages(1, g.replicas[1].TakeEffects().Messages)
+			follower.TakeEffects()
+		}
+		if isPending := len(follower.submitter.pending) == 1; isPending != wasLate {
+			t.Errorf("with wasLate %t, isPending is %t", wasLate, isPending)
+		}
+		monitor.ReportLoss(1)
+		if follower.Tick(); len(follower.submitter.pending) > 0 {
+			t.Errorf("with wasLate %t, the bundle is pending after a loss", wasLate)
+		}
 	}
 }

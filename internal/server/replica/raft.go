@@ -107,7 +107,8 @@ func (r *Replica) receiveRaftMessage(generation uint64, m *raftpb.Message) error
 
 // receiveLeaderMessage handles an append, heartbeat or snapshot of the current or a later term.
 func (r *Replica) receiveLeaderMessage(m *raftpb.Message) error {
-	if r.leader == raft.None && (r.getPeer(getNode(m.GetFrom())).suspectsUs || r.election.isAwaitingSuccessor(m.GetFrom())) && m.GetTerm() == r.state.term {
+	if r.leader == raft.None && (r.getPeer(getNode(m.GetFrom())).suspectsUs || r.election.isAwaitingSuccessor(m.GetFrom())) && m.GetTerm() == r.state.term &&
+		r.hasLiveQuorum() {
 		// A leader that is slow or cannot hear this node must not interrupt the election of its successor.
 		return nil
 	}

@@ -321,7 +321,7 @@ func (r *Replica) handleNewSession(view peerView, hasLoss bool) {
 	}
 	if r.isLeader() {
 		r.probeFollower(view.node, hasLoss)
-	} else if view.IsAlive && view.node == getNode(r.leader) {
+	} else if view.IsAlive && view.node == getNode(r.leader) && !r.hasBundlesInLateLink() {
 		r.failSubmissions()
 	}
 }

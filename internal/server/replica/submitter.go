@@ -40,6 +40,7 @@ type submitter struct {
 	pending         []*pendingBundle
 	dispatchedCount int
 	dispatchTerm    uint64
+	dispatchNode    NodeID
 	lastNumber      uint64
 	resends         resendFilter
 }
@@ -50,6 +51,8 @@ type pendingBundle struct {
 	tags   []any
 	// waitStart is the time of the submission, or of the later commit of the previous bundle.
 	submittedAt, waitStart time.Duration
+	// lossCount is that of the leader's Peer at the last dispatch.
+	lossCount uint64
 	// afterIndex precedes the entry that will hold the bundle.
 	afterIndex uint64
 	// copyCount counts the copies that were dispatched and not refused.
@@ -83,7 +86,8 @@ func (r *Replica) dispatchSubmissions() {
 	if len(s.pending) == 0 {
 		return
 	}
-	if !r.isLeader() && (!r.canForward() || r.now.Monotonic-s.pending[0].waitStart >= r.extendTimeout(r.leader, forwardTimeout)) {
+	waitTime := r.now.Monotonic - s.pending[0].waitStart
+	if !r.isLeader() && (!r.canForward() || waitTime >= forwardTimeout) && (waitTime >= lateLinkTimeout || !r.hasBundlesInLateLink()) {
 		r.failSubmissions()
 		return
 	}
@@ -91,11 +95,11 @@ func (r *Replica) dispatchSubmissions() {
 		return
 	}
 	if s.dispatchTerm != r.state.term {
-		s.dispatchTerm, s.dispatchedCount = r.state.term, 0
+		s.dispatchTerm, s.dispatchNode, s.dispatchedCount = r.state.term, getNode(r.leader), 0
 	}
 	for s.dispatchedCount < len(s.pending) {
 		next := s.pending[s.dispatchedCount]
-		next.afterIndex = r.log.getLastIndex()
+		next.afterIndex, next.lossCount = r.log.getLastIndex(), r.getPeer(s.dispatchNode).lossCount
 		next.copyCount++
 		s.dispatchedCount++
 		if r.isLeader() {
@@ -104,6 +108,14 @@ func (r *Replica) dispatchSubmissions() {
 			r.sendBundle(next)
 		}
 	}
+}
+
+// hasBundlesInLateLink reports whether the dispatched bundles wait in the queue of a connection to this term's leader.
+// A congested connection stalls at times, and its peer then counts as dead although it loses nothing.
+func (r *Replica) hasBundlesInLateLink() bool {
+	s := &r.submitter
+	return s.dispatchedCount > 0 && s.dispatchTerm == r.state.term && r.snapshot == nil &&
+		r.getPeer(s.dispatchNode).lossCount == s.pending[0].lossCount && r.config.Monitor.HadLateLink(s.dispatchNode)
 }
 
 // failSubmissions answers every submission that is not committed. The replica must not lead.
