@@ -141,8 +141,10 @@ func TestForwardedBundleOutlastsAStallOfALateLink(t *testing.T) {
 			t.Errorf("with wasLate %t, isPending is %t", wasLate, isPending)
 		}
 		monitor.ReportLoss(1)
-		if follower.Tick(); len(follower.submitter.pending) > 0 {
-			t.Errorf("with wasLate %t, the bundle is pending after a loss", wasLate)
+		g.now += forwardTimeout
+		follower.Tick()
+		if follower.TakeEffects(); len(follower.submitter.pending) > 0 {
+			t.Errorf("with wasLate %t, the bundle is pending after a loss and forwardTimeout", wasLate)
 		}
 	}
 }
