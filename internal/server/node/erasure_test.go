@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,13 @@ func TestOutgoingReplicaOfAnUnfinishedMoveErasesWithinTheDeadline(t *testing.T) 
 	}
 	c.changeRegistry(entry.EndReplicaSet{Shard: testShard, EndPosition: tombstone.Position})
 	outgoing.waitUntilDeleted(t)
+}
+
+func TestReplicaConfirmsNoCompactionOfAnotherHistory(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	_, err := call(c.nodes[0], c.admin, apiconnect.NewAdminServiceClient, apiconnect.AdminServiceClient.Compact,
+		&api.CompactRequest{Shard: string(testShard), MinPosition: entry.GenesisPosition, Root: make([]byte, len(entry.Hash{}))})
+	if entry.GetCode(err) != entry.CodeNotReady || !strings.Contains(err.Error(), "another history") {
+		t.Errorf("the compaction returned %v, expected not_ready for another history", err)
+	}
 }

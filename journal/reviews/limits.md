@@ -1,0 +1,38 @@
+# Known issues that no fix can remove
+
+An independent model reviewed each known issue outside "Speed", and tried to design a fix for it. It read the journal and part of the code, and ran nothing.
+A fix that costs speed or needs a new format counted as possible. Of 72 causes, it agreed that 15 have none. These seven had lines of their own, and are now the README's limits.
+Their expected failures stay, so that a change of the behavior is noticed.
+
+| Limit | Why no fix exists | Argument |
+|---|---|---|
+| Former nodes issue receipts | They see only an outage of the store. A lease would stop appends in each such outage. | [restore-took-silence-for-a-stop](../bugs/restore-took-silence-for-a-stop.md) |
+| An abandoned history serves its clients | Nothing that they reach knows of the recovery. | [abandoned-history-serves-its-clients](../bugs/abandoned-history-serves-its-clients.md) |
+| A revocation that no reachable node has | Waiting for it would stop a shard whenever another is down. | [returning-node-missed-a-revocation](../bugs/returning-node-missed-a-revocation.md) |
+| A majority hides revoked attesters | It takes a majority of faults, and only a replay refutes it. | [majority-hides-revoked-attesters](../bugs/majority-hides-revoked-attesters.md) |
+| One holder counts as two attesters | No node knows who holds a key. | [one-holder-counts-as-two-attesters](../bugs/one-holder-counts-as-two-attesters.md) |
+| A port's condition and a concurrent event in its country's shard | The two shards would have to stop together. | [conditions-were-false-or-got-the-wrong-code](../bugs/conditions-were-false-or-got-the-wrong-code.md) |
+| One replica down and another full | Two of three replicas have failed. | Its expected failure, in `reserve_linux_test.go` |
+
+It also agreed to one clause of these known issues, which stay listed for their other clauses or until those are fixed:
+the entries after one that no disk has; a signer that was already replaced in a shard; a tombstone that no copy records; a forged reference that is already saved;
+a spelling that was erased before its index; a broker's first grant during an outage of the country's shard; a late renewal without a pin; and a client that was cut off while all its addresses vanished.
+
+## Fixes that it proposed for issues that are still open
+
+None has been tested.
+
+| Issue | Design |
+|---|---|
+| A hold that is opened in another shard during `erase` | Lock the key in the covered shards, or keep the link's hashes until a second check has passed. |
+| A busy container, and a packing under only its child's key | A tombstone target for a whole key up to a position. |
+| A copy of a proposal's file | Submit every file as unsettled. An under-signed file would then exit with 4, not 3, at its first submission. |
+| A copy from c66c6c6 that equals its correction | Read the first payload at query time, for an ambiguous row only. |
+| A signer's rotation in another shard | Verify it from that shard's majority, and refuse the key at admission. |
+| A stolen key under another broker | Drop a former key that any shard reports as another live broker's. |
+| Segments before a lost one | Adopt them as a second range, under their stored heads. |
+| An outbox's hashes | An HMAC under a secret outside the file. |
+| A kept head at an evicted position | Keep every chain hash on the replicas, at 32 bytes an entry. |
+| A full spare that votes | Replace it by a second move. |
+| Colliding proposals | A wider stream number. |
+| The log's time ahead | A root-signed entry that lowers it after a checkpoint. |
