@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -27,3 +28,42 @@ func (o *Outbox) DetachRefusalReserve() error {
 
 // SetTimeout must precede the first call.
 func (c *Client) SetTimeout(timeout time.Duration) { c.cluster.timeout = timeout }
+
+// ReleaseReserve does what the first failed write on a full disk does.
+func (o *Outbox) ReleaseReserve() error { return o.releaseReserve() }
+
+// ResetKeyOrders leaves the marks that release 9733fbdfae7e stored.
+func (o *Outbox) ResetKeyOrders() error {
+	return o.database.Update(func(tx *bbolt.Tx) (err error) {
+		retriable := tx.Bucket(retriableBucket)
+		var keys []string
+		_ = retriable.ForEach(func(key, _ []byte) error {
+			keys = append(keys, string(key))
+			return nil
+		})
+		for _, key := range keys {
+			err = cmp.Or(err, retriable.Put([]byte(key), []byte{1}))
+		}
+		return err
+	})
+}
+
+// DowngradeFormat gives the file the layout and records of version 1 or 2.
+func (o *Outbox) DowngradeFormat(version int) error {
+	return o.database.Update(func(tx *bbolt.Tx) (err error) {
+		saved := map[string]outboxRecord{}
+		err = tx.Bucket(entriesBucket).ForEach(func(id, encoded []byte) (err error) {
+			saved[string(id)], err = decodeOutboxRecord(id, encoded)
+			return err
+		})
+		for id, record := range saved {
+			record.queueOrder = 0
+			err = cmp.Or(err, tx.Bucket(entriesBucket).Put([]byte(id), record.encode()))
+		}
+		var parent *bbolt.Bucket
+		if err == nil && version == 2 {
+			parent, err = tx.CreateBucket([]byte("chainlog-outbox/2"))
+		}
+		return cmp.Or(err, tx.MoveBucket(queueBucket, tx.Bucket(versionBucket), parent), tx.DeleteBucket(versionBucket))
+	})
+}

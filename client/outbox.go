@@ -33,7 +33,9 @@ const (
 var (
 	// versionBucket holds queueBucket. Version 1 has that at the top level, and its programs refuse a file without it there.
 	// They would take the records of a port without a shard for damaged ones, and drop them.
-	versionBucket = []byte("chainlog-outbox/2")
+	versionBucket = []byte("chainlog-outbox/3")
+	// version2Bucket is the versionBucket of programs that ignore repeatBucket and formerSignatureBucket, and misread queueOrder.
+	version2Bucket = []byte("chainlog-outbox/2")
 	// queueBucket maps a big-endian counter to the ID of an entry that has no final result. See also requeuedPrefix.
 	queueBucket = []byte("queue/1")
 	// entriesBucket maps an ID to an encoded outboxRecord.
@@ -132,10 +134,12 @@ type outboxRecord struct {
 	condition *signedCondition
 	// isInCountry reports that the entry was last signed for the country's shard, in place of the outbox's port.
 	isInCountry bool
+	// queueOrder is the getQueueOrder with which a saved or requeued entry left the queue, or 0.
+	queueOrder uint64
 }
 
 func (r *outboxRecord) encode() []byte {
-	const maxOverheadBytes = 80
+	const maxOverheadBytes = 90
 	buffer := make([]byte, 0, len(r.data)+len(r.refusal.Code)+len(r.refusal.Message)+maxOverheadBytes)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.outcome), r.data)
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(r.finishTime)), r.position)
@@ -145,8 +149,12 @@ func (r *outboxRecord) encode() []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, c.lastPosition), r.refusal.LastPosition)
 		buffer = slices.Concat(buffer, c.fallbackSignature.PublicKey[:], c.fallbackSignature.Value[:], c.fallbackDigest[:])
 	}
+	trailer := r.queueOrder << 1
 	if r.isInCountry {
-		buffer = append(buffer, 1)
+		trailer |= 1
+	}
+	if trailer != 0 {
+		buffer = binary.AppendUvarint(buffer, trailer)
 	}
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))
 }
@@ -158,14 +166,17 @@ func decodeOutboxRecord(id, encoded []byte) (outboxRecord, error) {
 	}
 	reader.ReadInto(record.chainHash[:])
 	record.refusal = entry.Error{Code: entry.Code(reader.ReadString()), Message: reader.ReadString()}
-	if len(encoded)-reader.GetOffset() > crc32.Size+1 {
+	if len(encoded)-reader.GetOffset() > crc32.Size+binary.MaxVarintLen64 {
 		record.condition = &signedCondition{lastPosition: reader.ReadUvarint()}
 		record.refusal.LastPosition = reader.ReadUvarint()
 		reader.ReadInto(record.condition.fallbackSignature.PublicKey[:])
 		reader.ReadInto(record.condition.fallbackSignature.Value[:])
 		reader.ReadInto(record.condition.fallbackDigest[:])
 	}
-	record.isInCountry = len(encoded)-reader.GetOffset() > crc32.Size && reader.ReadUvarint() == 1
+	if len(encoded)-reader.GetOffset() > crc32.Size {
+		trailer := reader.ReadUvarint()
+		record.queueOrder, record.isInCountry = trailer>>1, trailer&1 == 1
+	}
 	if checksum := crc32.ChecksumIEEE(encoded[:reader.GetOffset()]); reader.ReadUint32() != checksum || reader.Finish() != nil {
 		return outboxRecord{}, entry.Errorf(entry.CodeCorruptData, "the outbox record with ID %x fails its checksum", id)
 	}
@@ -235,13 +246,13 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	return outbox, nil
 }
 
-// createBuckets initializes an empty file, and migrates one of version 1.
+// createBuckets initializes an empty file, and migrates one of version 1 or 2.
 func createBuckets(tx *bbolt.Tx) error {
 	if tx.Bucket(versionBucket) != nil {
 		return nil
 	}
-	isVersion1 := tx.Bucket(queueBucket) != nil
-	if name, _ := tx.Cursor().First(); name != nil && !isVersion1 {
+	isVersion1, version2Parent := tx.Bucket(queueBucket) != nil, tx.Bucket(version2Bucket)
+	if name, _ := tx.Cursor().First(); name != nil && !isVersion1 && version2Parent == nil {
 		return entry.Errorf(entry.CodeUnsupportedVersion, "the outbox has bucket %q, expected %q; open it with the program version that wrote it", name, versionBucket)
 	}
 	parent, err := tx.CreateBucket(versionBucket)
@@ -250,6 +261,8 @@ func createBuckets(tx *bbolt.Tx) error {
 	}
 	if isVersion1 {
 		return tx.MoveBucket(queueBucket, nil, parent)
+	} else if version2Parent != nil {
+		return cmp.Or(tx.MoveBucket(queueBucket, version2Parent, parent), tx.DeleteBucket(version2Bucket))
 	}
 	_, queueErr := parent.CreateBucket(queueBucket)
 	_, entriesErr := tx.CreateBucket(entriesBucket)
@@ -286,7 +299,7 @@ func (o *Outbox) runReadTransaction(read func(*bbolt.Tx) error) error {
 
 // Enqueue durably queues entries, all or none, with one sync. It skips an entry whose ID is queued
 // or saved, whatever its events; an ID that was refused is queued again. One that a restore has lost
-// precedes all queued entries that were not lost.
+// precedes all queued entries that were not lost, and has its former order among the others.
 func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 	o.enqueueMutex.Lock()
 	defer o.enqueueMutex.Unlock()
@@ -324,7 +337,11 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 					return err
 				}
 				if getFormerReceipts(tx, queued.ID) != nil {
-					pushID = pushRequeuedID
+					pushID = record.pushRequeuedID
+				} else if o.KeepsKeyOrder {
+					if err := keyOrder.prepareRetry(queued); err != nil {
+						return err
+					}
 				}
 			}
 			record, err := newQueuedRecord(queued)
@@ -332,7 +349,7 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 				return err
 			}
 			if getFormerReceipts(tx, queued.ID) == nil {
-				keyOrder.addQueued(queued.ID, queued.Events)
+				keyOrder.addEnqueued(queued)
 			}
 			o.enqueuedIDs.Store(string(queued.ID), o.enqueueCount)
 			maxEntryBytes = max(maxEntryBytes, len(record.data))

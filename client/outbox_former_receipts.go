@@ -88,13 +88,13 @@ func (u *upload) reinstateFormerReceipts(ctx context.Context) error {
 	}
 	return u.convertError(u.database.Update(func(tx *bbolt.Tx) (err error) {
 		for _, saved := range reinstated {
-			saved.record.finishTime = getFinishTime(tx)
+			saved.record.finishTime, saved.record.queueOrder = getFinishTime(tx), getQueueOrder(saved.queueKey)
 			key := getLastReceiptKey(saved.record.isInCountry)
 			// A missing or damaged last receipt has position 0.
 			if last, _ := decodeOutboxRecord(key, tx.Bucket(shardBucket).Get(key)); last.position < saved.record.position {
 				err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved.record.encode()))
 			}
-			err = cmp.Or(err, getQueue(tx).Delete(saved.queueKey), tx.Bucket(entriesBucket).Put(saved.id, saved.record.encode()))
+			err = cmp.Or(err, keepStoredSignature(tx, saved.id), getQueue(tx).Delete(saved.queueKey), tx.Bucket(entriesBucket).Put(saved.id, saved.record.encode()))
 		}
 		u.scheduleOverwrite()
 		return err

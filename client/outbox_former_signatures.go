@@ -65,6 +65,18 @@ func updateFormerSignatures(tx *bbolt.Tx, queued *queuedEntry) error {
 	return bucket.Put(queued.id, codec.AppendBytes(bytes.Clone(bucket.Get(queued.id)), queued.unansweredRecord))
 }
 
+// keepStoredSignature precedes each replacement of a queued record that is not based on the shard's answer to it.
+func keepStoredSignature(tx *bbolt.Tx, id []byte) error {
+	// A damaged record proves nothing.
+	record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
+	content, err := decodeQueued(record.data)
+	if queued := (queuedEntry{id: id, record: record, content: content}); err == nil && queued.isSigned() {
+		queued.markUnanswered()
+		return updateFormerSignatures(tx, &queued)
+	}
+	return nil
+}
+
 // findFormerSignatures returns the leading entries of batch, which is unsigned, as they were sent in one session,
 // unless this upload has seen that session fail. The shard then gives each its original receipt, saves it, or refuses it.
 func (u *upload) findFormerSignatures(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, _ error) {

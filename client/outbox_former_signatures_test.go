@@ -1,9 +1,14 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -32,4 +37,69 @@ func TestUnansweredEntryGetsItsReceiptAfterAFurtherRestore(t *testing.T) {
 			f.requireUploaded(outbox, payloads...)
 		})
 	}
+}
+
+// interruptUpload leaves the entry with payload signed and without a result. If isSaved, the shard has it.
+func (f *fixture) interruptUpload(outbox *client.Outbox, payload string, isSaved bool) {
+	f.t.Helper()
+	f.Nodes[0].SetBehavior(fakecluster.Behavior{Log: f.Log, InterceptAppend: func(data []byte, handle appendHandler) *api.AppendResult {
+		if !hasPayload(testutil.Must(entry.Decode(data)), payload) {
+			return handle(data)
+		}
+		if isSaved {
+			if result := handle(data); result.GetError() != nil {
+				return result
+			}
+		}
+		return fakecluster.NewRefusal(entry.Errorf(entry.CodeLimitExceeded, "refused by the test"))
+	}})
+	testutil.RequireCode(f.t, outbox.Upload(f.t.Context(), f.NewClient(f.client.GetSigner()), nil), entry.CodeLimitExceeded)
+	f.restoreLog(f.Log)
+}
+
+// repeatAfterRestore returns an error unless log then has as many events as payloads.
+func (f *fixture) repeatAfterRestore(outbox *client.Outbox, log *logtest.Log, payloads ...string) error {
+	f.t.Helper()
+	f.restoreLog(log)
+	logClient := f.NewClient(f.client.GetSigner())
+	testutil.RequireNoError(f.t, outbox.CheckReceipts(f.t.Context(), logClient))
+	enqueuePayloads(f.t, outbox, payloads...)
+	testutil.RequireNoError(f.t, outbox.Upload(f.t.Context(), logClient, nil))
+	if actual := listPayloads(f.t, log); len(actual) != len(payloads) {
+		return fmt.Errorf("the log has %v", actual)
+	}
+	return nil
+}
+
+func TestReinstatedReceiptKeepsAnUnansweredSignature(t *testing.T) {
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	first, second := f.Log, f.Log.Fork(f.Log.GetPosition())
+	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, first, "p"))
+	f.restoreLog(second)
+	testutil.RequireNoError(t, outbox.CheckReceipts(t.Context(), f.NewClient(f.client.GetSigner())))
+	enqueuePayloads(t, outbox, "p")
+	f.interruptUpload(outbox, "p", true)
+	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, first, "p"))
+	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, second, "p"))
+}
+
+func TestEntryThatIsUnansweredInTwoHistoriesIsSavedOnce(t *testing.T) {
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	first, second := f.Log, f.Log.Fork(f.Log.GetPosition())
+	enqueuePayloads(t, outbox, "p", "q")
+	f.interruptUpload(outbox, "q", true)
+	f.restoreLog(second)
+	f.interruptUpload(outbox, "q", true)
+	testutil.ExpectFailure(t, "the log has [p q q]", f.repeatAfterRestore(outbox, first, "p", "q"))
+}
+
+func TestUnansweredEntryIsSavedOnceAfterAFullDiskHasUsedTheReserve(t *testing.T) {
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	first, second := f.Log, f.Log.Fork(f.Log.GetPosition())
+	enqueuePayloads(t, outbox, "p")
+	f.interruptUpload(outbox, "p", true)
+	testutil.RequireNoError(t, outbox.ReleaseReserve())
+	second.Admin.Append(entry.Entry{Kind: entry.KindEvents})
+	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, second, "p"))
+	testutil.ExpectFailure(t, "the log has [p p]", f.repeatAfterRestore(outbox, first, "p"))
 }

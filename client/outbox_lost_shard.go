@@ -95,7 +95,7 @@ func unsignQueued(tx *bbolt.Tx) error {
 		record, _ := decodeOutboxRecord(id, records.Get(id))
 		if content, err := decodeQueued(record.data); err == nil && !record.isInCountry && content.Signatures[0] != (entry.Signature{}) {
 			record.data = encodeUnsigned(content.Events)
-			return records.Put(id, record.encode())
+			return cmp.Or(keepStoredSignature(tx, id), records.Put(id, record.encode()))
 		}
 		return nil
 	})

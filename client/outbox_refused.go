@@ -18,6 +18,9 @@ import (
 // The value is the uvarint order of the entry's first refusal, which a retry keeps. It is created on first use.
 var retriableBucket = []byte("retriable/1")
 
+// firstKeyOrder precedes the order of every refusal. Release 9733fbdfae7e stored it for every entry.
+const firstKeyOrder = 1
+
 // supersededAdvice ends the refusal of an entry that KeepsKeyOrder has kept out of the queue.
 const supersededAdvice = "; it was not tried again, since it could now follow a later event of its key. To append it anyway, send it as a new event"
 
@@ -75,9 +78,8 @@ func recordKeyOrder(tx *bbolt.Tx, finished *queuedEntry) (err error) {
 		if order := getKeyOrder(retriable, markKey); finished.record.outcome != Refused {
 			err = cmp.Or(err, deleteKeys(retriable, prefix[:], func(key []byte) bool { return getKeyOrder(retriable, key) <= order }))
 		} else if order == math.MaxUint64 {
-			// Release 9733fbdfae7e stored 1 for every entry.
 			sequence, sequenceErr := retriable.NextSequence()
-			err = cmp.Or(err, sequenceErr, retriable.Put(markKey, binary.AppendUvarint(nil, 1+sequence)))
+			err = cmp.Or(err, sequenceErr, retriable.Put(markKey, binary.AppendUvarint(nil, firstKeyOrder+sequence)))
 		}
 	}
 	return err
@@ -114,7 +116,7 @@ func (c *keyOrderChecker) isSuperseded(retried OutboxEntry, record outboxRecord)
 	if retried.IfLastPosition != nil || record.outcome != Refused || record.isLost() {
 		return false
 	}
-	if fingerprint := getFingerprint(c.tx, retried.ID); fingerprint != nil && !bytes.Equal(fingerprint, retried.Fingerprint) {
+	if hasOtherFingerprint(c.tx, retried) {
 		return false
 	}
 	if c.queuedOrders == nil {
@@ -127,6 +129,30 @@ func (c *keyOrderChecker) isSuperseded(retried OutboxEntry, record outboxRecord)
 	})
 }
 
+func hasOtherFingerprint(tx *bbolt.Tx, retried OutboxEntry) bool {
+	fingerprint := getFingerprint(tx, retried.ID)
+	return fingerprint != nil && !bytes.Equal(fingerprint, retried.Fingerprint)
+}
+
+// prepareRetry precedes the queuing of a refused entry. If that has a condition, a saved entry may have deleted its marks.
+// All remaining marks of those keys are later, so it gets firstKeyOrder.
+func (c *keyOrderChecker) prepareRetry(retried OutboxEntry) (err error) {
+	retriable := c.tx.Bucket(retriableBucket)
+	if retriable == nil || retried.IfLastPosition == nil || hasOtherFingerprint(c.tx, retried) {
+		return nil
+	}
+	if c.queuedOrders == nil {
+		c.loadQueuedOrders()
+	}
+	for _, event := range retried.Events {
+		prefix := computeKeyPrefix(event)
+		if markKey := slices.Concat(prefix[:], retried.ID); retriable.Get(markKey) == nil {
+			err = cmp.Or(err, retriable.Put(markKey, binary.AppendUvarint(nil, firstKeyOrder)))
+		}
+	}
+	return err
+}
+
 // loadQueuedOrders omits the requeued entries. They superseded the earlier ones when they were first saved.
 func (c *keyOrderChecker) loadQueuedOrders() {
 	c.queuedOrders = map[keyPrefix]uint64{}
@@ -135,18 +161,23 @@ func (c *keyOrderChecker) loadQueuedOrders() {
 		// Upload reports a damaged record.
 		record, _ := decodeOutboxRecord(id, c.tx.Bucket(entriesBucket).Get(id))
 		if content, err := decodeQueued(record.data); err == nil && !isRequeued(key) {
-			c.addQueued(id, content.Events)
+			c.addQueued(id, content.Events, firstKeyOrder)
 		}
 	}
 }
 
-// addQueued must get each entry that joins the end of the queue.
-func (c *keyOrderChecker) addQueued(id []byte, events []entry.Event) {
-	if c.queuedOrders == nil {
-		return
+// addEnqueued must get each entry that joins the end of the queue. Among entries with firstKeyOrder, the order of the call decides.
+func (c *keyOrderChecker) addEnqueued(queued OutboxEntry) {
+	if c.queuedOrders != nil {
+		c.addQueued(queued.ID, queued.Events, firstKeyOrder+1)
 	}
+}
+
+func (c *keyOrderChecker) addQueued(id []byte, events []entry.Event, minOrder uint64) {
 	for _, event := range events {
 		prefix := computeKeyPrefix(event)
-		c.queuedOrders[prefix] = max(c.queuedOrders[prefix], getKeyOrder(c.tx.Bucket(retriableBucket), append(prefix[:], id...)))
+		if order := getKeyOrder(c.tx.Bucket(retriableBucket), append(prefix[:], id...)); order >= minOrder {
+			c.queuedOrders[prefix] = max(c.queuedOrders[prefix], order)
+		}
 	}
 }

@@ -58,29 +58,21 @@ func listRepeatedIDs(tx *bbolt.Tx) (ids [][]byte) {
 // resolveRepeats follows a check of the receipts. It queues the repeats of lost entries in their former order,
 // and discards the others unless their receipts are deferred.
 func (o *Outbox) resolveRepeats() error {
-	var countryRecords, ownRecords []savedRecord
+	var ids [][]byte
 	if err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		for _, id := range listRepeatedIDs(tx) {
-			switch record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id)); {
-			case record.outcome == Saved && isDeferred(tx, record.getReceipt(o.shard)):
-			case record.isInCountry:
-				countryRecords = append(countryRecords, savedRecord{id, record})
-			default:
-				ownRecords = append(ownRecords, savedRecord{id, record})
-			}
-		}
+		ids = slices.DeleteFunc(listRepeatedIDs(tx), func(id []byte) bool {
+			record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
+			return record.outcome == Saved && isDeferred(tx, record.getReceipt(o.shard))
+		})
 		return nil
 	}); err != nil {
 		return o.convertError(err)
 	}
-	for _, records := range [][]savedRecord{countryRecords, ownRecords} {
-		slices.SortFunc(records, func(a, b savedRecord) int { return cmp.Compare(a.position, b.position) })
-	}
-	return updateWithReserve(o, slices.Concat(countryRecords, ownRecords), func(tx *bbolt.Tx, repeated savedRecord) (err error) {
-		id, records, repeats := repeated.id, tx.Bucket(entriesBucket), tx.Bucket(repeatBucket)
+	return updateWithReserve(o, ids, func(tx *bbolt.Tx, id []byte) (err error) {
+		records, repeats := tx.Bucket(entriesBucket), tx.Bucket(repeatBucket)
 		// Enqueue may have replaced the record since it was listed.
 		if stored, _ := decodeOutboxRecord(id, records.Get(id)); stored.isLost() {
-			err = cmp.Or(updateFormerReceipts(tx, OutboxEntry{ID: id}, stored), pushRequeuedID(getQueue(tx), id), records.Put(id, bytes.Clone(repeats.Get(id))))
+			err = cmp.Or(updateFormerReceipts(tx, OutboxEntry{ID: id}, stored), stored.pushRequeuedID(getQueue(tx), id), records.Put(id, bytes.Clone(repeats.Get(id))))
 		}
 		o.scheduleOverwrite()
 		return cmp.Or(err, repeats.Delete(id))

@@ -10,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// requeuedPrefix precedes the counter in the queue key of an entry that a restore had lost. Other
+// requeuedPrefix precedes the queue order and a counter in the queue key of an entry that a restore had lost. Other
 // keys start at 1, so it keeps its order before the entries that were queued after it was saved.
 var requeuedPrefix = [8]byte{}
 
@@ -19,41 +19,75 @@ func isRequeued(queueKey []byte) bool { return bytes.HasPrefix(queueKey, requeue
 // isLost reports whether withdrawLostReceipts has refused the record.
 func (r *outboxRecord) isLost() bool { return r.outcome == Refused && len(r.data) == 0 }
 
-// pushRequeuedID takes its counter from entriesBucket, so that the queue's other keys stay consecutive.
-func pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
+// The ranges of queue orders. A record of version 1 or 2 has none, and its position stands in. The keys that those versions
+// gave to requeued entries are below all three.
+const (
+	countryPositionOrders = (iota + 1) << 60
+	ownPositionOrders
+	counterOrders
+)
+
+// getQueueOrder returns the order in which the entry with queueKey first joined the queue. Positions cannot give that, since each history has its own.
+func getQueueOrder(queueKey []byte) uint64 {
+	if isRequeued(queueKey) {
+		return binary.BigEndian.Uint64(queueKey[len(requeuedPrefix):])
+	}
+	return counterOrders + binary.BigEndian.Uint64(queueKey)
+}
+
+// getFormerOrder returns the queue order of an entry that was saved.
+func (r *outboxRecord) getFormerOrder() uint64 {
+	if r.isInCountry {
+		return cmp.Or(r.queueOrder, countryPositionOrders+r.position)
+	}
+	return cmp.Or(r.queueOrder, ownPositionOrders+r.position)
+}
+
+// pushRequeuedID queues id, which has had the record r. It takes its counter from entriesBucket, so that the queue's other keys stay consecutive.
+func (r *outboxRecord) pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
 	counter, err := queue.Tx().Bucket(entriesBucket).NextSequence()
 	if lost := queue.Tx().Bucket(lostBucket); lost != nil {
 		err = cmp.Or(err, lost.Delete(id))
 	}
-	return cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(bytes.Clone(requeuedPrefix[:]), counter), id))
+	queueKey := binary.BigEndian.AppendUint64(bytes.Clone(requeuedPrefix[:]), r.getFormerOrder())
+	return cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(queueKey, counter), id))
 }
 
 // lostBucket has the IDs of the entries that a restore has lost, until they are queued again, skipped or pruned. It is created on first use.
 var lostBucket = []byte("lost/1")
 
-// checkOrderGroups fails if an entry of batch has to follow a lost one.
-func (u *upload) checkOrderGroups(batch []queuedEntry) error {
-	if u.GetOrderGroup == nil || isRequeued(batch[0].queueKey) {
-		return nil
+// checkOrderGroups fails if an entry of batch has to follow a lost one. Of requeued entries, it first returns those before that entry.
+func (u *upload) checkOrderGroups(batch []queuedEntry) ([]queuedEntry, error) {
+	if u.GetOrderGroup == nil {
+		return batch, nil
 	}
-	lostCounts := map[string]int{}
+	lostCounts, firstLostOrders := map[string]int{}, map[string]uint64{}
 	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
 		if tx.Bucket(lostBucket) == nil {
 			return nil
 		}
 		return tx.Bucket(lostBucket).ForEach(func(id, _ []byte) error {
-			lostCounts[u.GetOrderGroup(id)]++
+			// GetResult and Enqueue report a damaged record.
+			record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
+			group, order := u.GetOrderGroup(id), record.getFormerOrder()
+			lostCounts[group]++
+			firstLostOrders[group] = min(cmp.Or(firstLostOrders[group], order), order)
 			return nil
 		})
 	}); err != nil || len(lostCounts) == 0 {
-		return u.convertError(err)
+		return batch, u.convertError(err)
 	}
-	for _, queued := range batch {
-		if group := u.GetOrderGroup(queued.id); group != "" && lostCounts[group] > 0 {
-			return entry.Errorf(entry.CodeUnsafeChange, "the queued entry with key %.200q follows %d entries that a restore has lost", queued.content.Events[0].Key, lostCounts[group])
+	for index, queued := range batch {
+		group := u.GetOrderGroup(queued.id)
+		if group == "" || lostCounts[group] == 0 || getQueueOrder(queued.queueKey) <= firstLostOrders[group] {
+			continue
 		}
+		if index > 0 && isRequeued(queued.queueKey) {
+			return batch[:index], nil
+		}
+		return nil, entry.Errorf(entry.CodeUnsafeChange, "the queued entry with key %.200q follows %d entries that a restore has lost", queued.content.Events[0].Key, lostCounts[group])
 	}
-	return nil
+	return batch, nil
 }
 
 // SkipLostEntries ends the wait of GetOrderGroup for the entries that are known to be lost.

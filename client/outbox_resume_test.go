@@ -67,10 +67,20 @@ func TestRefusalsOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 
 func TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 	testutil.SkipIfShort(t)
-	disk := testutil.MountSmallDisk(t, 16<<20)
-	if disk == "" {
-		return
+	if disk := testutil.MountSmallDisk(t, 16<<20); disk != "" {
+		testutil.RequireNoError(t, uploadManyKeysOnFullDisk(t, disk))
 	}
+}
+
+func TestRefusalsOfManyKeysFitASmallDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
+	if disk := testutil.MountSmallDisk(t, 8<<20); disk != "" {
+		testutil.ExpectFailure(t, "no space left on device", uploadManyKeysOnFullDisk(t, disk))
+	}
+}
+
+// uploadManyKeysOnFullDisk returns the error of Enqueue.
+func uploadManyKeysOnFullDisk(t *testing.T, disk string) error {
 	f := newFixture(t, 1)
 	outbox, entries := openOutbox(t, disk), makeHoldEntries(100, "hold")
 	for index := range entries {
@@ -79,12 +89,15 @@ func TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 			entries[index].Events = append(entries[index].Events, entry.Event{Type: "hold", Key: []byte{'k', byte(keyIndex)}})
 		}
 	}
-	testutil.RequireNoError(t, outbox.Enqueue(entries...))
+	if err := outbox.Enqueue(entries...); err != nil {
+		return err
+	}
 	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 16<<20), 0o600) == nil {
 		t.Fatal("the padding did not fill the disk")
 	}
 	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newScanClient(), nil))
 	requireQueuedCount(t, outbox, 0)
+	return nil
 }
 
 func TestLongQueueIsUploadedOnAFullDisk(t *testing.T) {

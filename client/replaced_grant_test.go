@@ -88,6 +88,20 @@ func TestWriterDoesNotUseAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
 	})
 }
 
+// The connection survives this restore, so the Writer has no sign of it.
+func TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.newPinnedClient().NewWriter(shard, client.WriterOptions{})
+	defer writer.Close()
+	testutil.RequireNoError(t, writer.Connect(t.Context()))
+	f.restoreWithUnpinnedGrant()
+	var err error
+	if subject := f.Log.GetVerdict(testutil.Must(writer.Append(t.Context(), newEvent("p"))).Position).Subject; subject != "scanner" {
+		err = fmt.Errorf("the entry has the subject %s", subject)
+	}
+	testutil.ExpectFailure(t, "the entry has the subject unpinned", err)
+}
+
 func TestOutboxDoesNotUseAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
 	f, payloads := newFixture(t, 1), makePayloads("p", 2)
 	outbox, _ := f.crashDuringUpload(f.newPinnedClient(), 1, payloads)

@@ -37,8 +37,8 @@ func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.
 // Invariant: the signed entries are a prefix of the queue, have consecutive sequence numbers in
 // one session, and are synced before they are sent. They are resent unchanged until each has a
 // receipt, or a majority shows that the first unsaved one can never be saved. Then neither can the
-// rest, which continue its session, and only then are they signed again. That holds separately for the
-// requeued entries and for the others, so no batch has both.
+// rest, which continue its session, and only then are they signed again. A requeued entry can join the queue
+// before or between signed ones, so a batch has either requeued entries or others, and those of only one session.
 type upload struct {
 	*Outbox
 	client   *Client
@@ -101,7 +101,7 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := u.checkOrderGroups(batch); err != nil {
+		if batch, err = u.checkOrderGroups(batch); err != nil {
 			return err
 		}
 		if err := u.followUnsplitPort(ctx, batch); err != nil {
@@ -142,6 +142,9 @@ func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 			}
 			if queued.content, err = decodeQueued(queued.record.data); err != nil {
 				return err
+			}
+			if len(batch) > 0 && isRequeued(key) && queued.isSigned() && (!batch[0].isSigned() || queued.getSessionKey() != batch[0].getSessionKey()) {
+				break
 			}
 			if !queued.isSigned() && len(batch) > 0 && (batch[0].isSigned() || len(batch) == maxUploadEntries || sizeBytes >= maxUploadBytes) {
 				break
@@ -376,7 +379,9 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 	for i := range batch {
 		id, record := batch[i].id, &batch[i].record
 		if record.outcome != Unknown {
-			record.finishTime = now
+			if record.finishTime = now; record.outcome == Saved || isRequeued(batch[i].queueKey) {
+				record.queueOrder = getQueueOrder(batch[i].queueKey)
+			}
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
 			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id), recordKeyOrder(tx, &batch[i]))
 		}

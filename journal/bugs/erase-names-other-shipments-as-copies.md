@@ -29,6 +29,6 @@ and one after a shortened event equals that event's last part. No stored member 
 
 **Fix.** The grouper reports when it has no list that confirms a part. `erase` names those in `possible_copies`, and prints no command for them.
 
-**Tests.** `TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID` was an expected failure. The case `shortened-first` of `TestEraseTellsApartTheEventsThatReuseAnEventID` expects the same keys, now in the two lists together.
+**Tests.** `TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID` was an expected failure. The case `shortened-first` of `TestEraseTellsApartTheEventsThatReuseAnEventID` expects the same keys, now all as possible copies. Both keep their exact former assertion as an expected failure.
 
 **Cost.** The true parts of an event whose first payload is shortened or erased are possible copies too. A program that erases all copies must decide on those.

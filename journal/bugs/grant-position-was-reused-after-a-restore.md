@@ -11,3 +11,5 @@
 **Test.** `TestOutboxSignsAgainIfAnotherGrantHasItsGrantsPosition`, `TestWriterSignsAgainIfAnotherGrantHasItsGrantsPosition`, `TestOutboxDoesNotUseAnUnpinnedGrantAtItsGrantsPosition`, `TestWriterDoesNotUseAnUnpinnedGrantAtItsGrantsPosition`.
 
 **Cost.** One query after each denial, and the pin check.
+
+**Open.** A Writer checks its pins on each new connection, and a restore restarts the nodes. If a connection outlived one, nothing would prompt the check. `TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition` is the expected failure, with a fake cluster.

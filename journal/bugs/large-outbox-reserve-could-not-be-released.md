@@ -11,3 +11,5 @@
 **Test.** `TestLongQueueIsUploadedOnAFullDisk`.
 
 **Cost.** One bucket, and at most 5 bytes for each queued entry.
+
+**Open.** With the reserve for its keys, a queue that fitted 8 MiB no longer does, and `Enqueue` refuses it. `TestRefusalsOfManyKeysFitASmallDisk` is the expected failure.

@@ -11,3 +11,5 @@
 **Test.** `TestUnansweredEntryGetsItsReceiptAfterAFurtherRestore`.
 
 **Cost.** About 200 bytes for each entry of an interrupted batch. Like the fingerprint, they confirm a guess of the event. They are not stored once a full disk has made the outbox use its reserve.
+
+**Open.** Such a line can then still be doubled. `TestUnansweredEntryIsSavedOnceAfterAFullDiskHasUsedTheReserve` is the expected failure.

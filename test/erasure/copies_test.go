@@ -72,12 +72,15 @@ func appendInOneEntry(t *testing.T, cluster *harness.Cluster, document string) {
 	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), portShard, entry.Entry{Kind: entry.KindEvents, Events: events})[0].Err)
 }
 
-// checkCopies fails unless the remaining copies of the erasure of key, and its possible ones if isUncertain, are under the other keys of objects.
+// checkCopies fails unless the remaining copies of the erasure of key, or only its possible ones if isUncertain, are under the other keys of objects.
 func checkCopies(t *testing.T, cluster *harness.Cluster, key string, objects []string, isUncertain bool) error {
 	t.Helper()
 	plan := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: []string{key}}))[0]
 	if isUncertain != (len(plan.PossibleCopies) != 0) {
 		return fmt.Errorf("key %.40s has %d possible copies with isUncertain = %t", key, len(plan.PossibleCopies), isUncertain)
+	}
+	if isUncertain && len(plan.Copies) != 0 {
+		return fmt.Errorf("key %.40s has %d certain copies, expected only possible ones", key, len(plan.Copies))
 	}
 	var actual []string
 	for _, remaining := range slices.Concat(plan.Copies, plan.PossibleCopies) {
@@ -120,6 +123,8 @@ func TestEraseTellsApartTheEventsThatReuseAnEventID(t *testing.T) {
 			}
 		}
 		if objects := objectLists[0]; len(objectLists) == 1 {
+			// No payload lists the later parts of a shortened event.
+			testutil.ExpectFailure(t, "possible copies with isUncertain = false", checkCopies(t, cluster, objects[0], objects, false))
 			cluster.MustRun("", "erase", "nl/rtm", "--key", objects[0])
 			testutil.RequireNoError(t, checkCopies(t, cluster, objects[len(objects)-1], objects[1:], true))
 		}
@@ -131,6 +136,7 @@ func TestEraseTellsApartSingleObjectEventsThatShareAnEntryAndAnEventID(t *testin
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
 	// The last entry of one event with 1,002 objects has the same payloads.
 	appendInOneEntry(t, cluster, formatIdentifiedEvents("urn:reused", []string{"urn:first"}, []string{"urn:second"}))
+	testutil.ExpectFailure(t, "has 1 possible copies", checkCopies(t, cluster, "urn:first", nil, false))
 	for key, otherKey := range map[string]string{"urn:first": "urn:second", "urn:second": "urn:first"} {
 		result := cluster.MustRun("", "erase", "nl/rtm", "--key", key, "--dry-run", "--json")
 		if strings.Contains(result.Stdout, "remaining_copies") || strings.Contains(result.Stderr, "chainlog erase") || !strings.Contains(result.Stdout, `"possible_copies":[{"key":"`+otherKey) {

@@ -81,6 +81,32 @@ func TestOutboxFollowsAPortThatARestoreLosesAndThatOpensAgain(t *testing.T) {
 	}
 }
 
+func TestOutboxKeepsAnUnansweredSignatureWhileItsPortIsLost(t *testing.T) {
+	f, earlierBackup, laterBackup := startFixture(t, singleNode), t.TempDir(), t.TempDir()
+	f.MustRun("", "backup", "nl/*", earlierBackup)
+	f.MustRun("", "shard", "create", "NLAMS")
+	f.waitUntilOpen()
+	outbox := f.openOutbox()
+	f.enqueueKeys(outbox, "signed")
+	f.uploadWithoutReceipts(outbox, f.Client)
+	f.MustRun("", "backup", "nl/*", laterBackup)
+	for _, backup := range []string{earlierBackup, laterBackup} {
+		f.restoreSingleNode(backup)
+		ctx := harness.NewContext(t)
+		testutil.Must(f.Client.GetConfirmedRegistry(ctx, "nl"))
+		testutil.RequireNoError(t, outbox.CheckReceipts(ctx, f.Client))
+		f.enqueueKeys(outbox, "signed")
+		testutil.RequireNoError(t, outbox.Upload(ctx, f.Client, nil))
+	}
+	eventCount := 0
+	for _, record := range slices.Concat(f.ReadLog(country), f.ReadLog(port)) {
+		eventCount += len(record.Events)
+	}
+	if eventCount != 1 {
+		t.Errorf("the shards have %d events, expected 1", eventCount)
+	}
+}
+
 func TestOutboxWithoutAnEpochFollowsAPortThatARestoreLoses(t *testing.T) {
 	f, backup, directory := startFixture(t, singleNode), t.TempDir(), t.TempDir()
 	f.MustRun("", "backup", "nl/*", backup)

@@ -41,8 +41,8 @@ func (r release) listStoredFormats() []storedFormat {
 		{"proof", withConfig("verify", r.getPath("new.proof")), "", versionCode, nil},
 		{"key history", withConfig("verify", r.getPath("new.history")), "", versionCode, []string{firstRelease}},
 		{"receipt file", withConfig("verify", receiptPaths[0]), "", versionCode, []string{firstRelease}},
-		{"updated outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("outbox")), "", versionCode, []string{level3Release}},
-		{"new outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("new-outbox")), "", versionCode, []string{level3Release}},
+		{"updated outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("outbox")), "", versionCode, nil},
+		{"new outbox", withConfig("append", "nl/rtm", "--outbox-directory", r.getPath("new-outbox")), "", versionCode, nil},
 	}
 }
 

@@ -61,3 +61,28 @@ func TestEmptyInputFailsWhileTheReceiptOfARepeatedLineIsDeferred(t *testing.T) {
 		f.requireLog("scan1 scan2")
 	})
 }
+
+func TestLostLinesKeepTheirOrderAfterAnOfflineRepeat(t *testing.T) {
+	t.Parallel()
+	const input = "1=scan1 2=scan2 3=scan3 4=scan4"
+	for _, repeats := range [][]string{{input}, {"", input}, {"2=scan2", "3=scan3"}, {"3=scan3", "2=scan2"}} {
+		for _, restoresTwice := range []bool{false, true} {
+			testutil.RunBubble(t, func(t *testing.T) {
+				f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+				if f.appendLines(f.writer, AssumeNothing, input); restoresTwice {
+					f.cluster.SetBehavior(fakecluster.Behavior{Log: f.cluster.Log.Fork(f.cluster.Log.GetPosition() - 1)})
+					f.appendLines(f.writer, AssumeNothing, "")
+				}
+				f.cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+				f.appendLines(f.writer, AssumeNothing, "4=scan4")
+				f.restoreShard()
+				for index, repeat := range repeats {
+					if hasFailure := f.appendLines(f.writer, AssumeNothing, repeat).hasFailure; hasFailure && index == len(repeats)-1 {
+						t.Errorf("the last of the repeats %q has failed", repeats)
+					}
+				}
+				f.requireLog("scan1 scan2 scan3 scan4")
+			})
+		}
+	}
+}
