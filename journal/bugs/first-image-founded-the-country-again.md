@@ -10,6 +10,9 @@
 
 **Test.** `TestFirstImageDoesNotFoundAStoredShardAgain`.
 
+An independent model-run test found two faults in that fix. A silent first store used up the timeout, and so hid the second. And every restart of a founding node waited for a silent store, 21 s with 24 shards.
+The stores are now asked together, and only for a replica without records (`TestSilentFirstStoreHidesNoObjectOfTheSecond`, `TestReplicaWithRecordsOpensWithoutAskingTheStore`).
+
 **Still open.** Without a store that answers at that start, the disks equal those of a first start, which must need no store. No node has the fact. `TestFirstImageDoesNotFoundAShardAgainWithoutAnObjectStore` is the expected failure.
 
 **Cost.** Two listings for each shard of the genesis at a node's first start, which a silent store delays by 5 s for each batch of shards that it opens.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -21,12 +23,13 @@ const foundingFloorInterval = 100 * time.Millisecond
 const foundingListingTimeout = 5 * time.Second
 
 // isNewShard reports whether this node can have lost no record of a shard, so that it may found it.
-func (n *Node) isNewShard(definition registry.ShardDefinition) bool {
+// A replica that hasRecords founds nothing, and so does not wait for the object store.
+func (n *Node) isNewShard(definition registry.ShardDefinition, hasRecords bool) bool {
 	identity := n.env.Log.GetIdentity()
 	// An image that precedes the shards of the genesis is the disk of a node that has never served.
 	hasFloor := identity.HasConfirmedFoundingFloor() || identity.HasFoundingFloor() && definition.CreatedAt == entry.GenesisPosition
 	isNew := hasFloor && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
-	return isNew && (definition.CreatedAt != entry.GenesisPosition || !n.hasStoredObjects(definition))
+	return isNew && (hasRecords || definition.CreatedAt != entry.GenesisPosition || !n.hasStoredObjects(definition))
 }
 
 // hasStoredObjects reports whether an object store shows that a shard has been founded. A first start needs no store, so a failure counts as false.
@@ -37,14 +40,20 @@ func (n *Node) hasStoredObjects(definition registry.ShardDefinition) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), foundingListingTimeout)
 	defer cancel()
 	scope := storage.FormatShardScope(definition.Name, definition.ID)
+	var isFound atomic.Bool
+	var group sync.WaitGroup
 	for _, store := range objectstore.ListStores(n.objects) {
 		for _, directory := range []string{storage.TailsDirectory, storage.ShardsDirectory} {
-			if objects, _ := store.List(ctx, directory+"/"+scope+"/"); len(objects) > 0 {
-				return true
-			}
+			group.Go(func() {
+				if objects, _ := store.List(ctx, directory+"/"+scope+"/"); len(objects) > 0 {
+					isFound.Store(true)
+					cancel()
+				}
+			})
 		}
 	}
-	return false
+	group.Wait()
+	return isFound.Load()
 }
 
 // recordFormerShards raises the founding floor over the shards that have left this node. It would

@@ -1,14 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -184,4 +187,41 @@ func TestFirstImageDoesNotFoundAShardAgainWithoutAnObjectStore(t *testing.T) {
 		err = errors.New("the shard was founded again")
 	}
 	testutil.ExpectFailure(t, "founded again", err)
+}
+
+// listedBucket answers each listing with one object, or not at all if isSilent.
+type listedBucket struct {
+	objectstore.Bucket
+	isSilent bool
+}
+
+func (b listedBucket) List(ctx context.Context, _ string) ([]objectstore.Object, error) {
+	if b.isSilent {
+		<-ctx.Done()
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return make([]objectstore.Object, 1), nil
+}
+
+func TestSilentFirstStoreHidesNoObjectOfTheSecond(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		node := &Node{objects: objectstore.NewMirror(listedBucket{isSilent: true}, listedBucket{})}
+		if !node.hasStoredObjects(registry.ShardDefinition{Name: testShard}) {
+			t.Error("hasStoredObjects is false, although the second store has an object")
+		}
+	})
+}
+
+func TestReplicaWithRecordsOpensWithoutAskingTheStore(t *testing.T) {
+	running := startCluster(t, 1, nil).nodes[0].running
+	definition, _ := running.registry.GetVersion().GetShard(testShard)
+	node := &Node{objects: listedBucket{}}
+	node.env.Log = running.env.Log
+	for _, hasRecords := range []bool{false, true} {
+		if hasAsked := !node.isNewShard(definition, hasRecords); hasAsked == hasRecords {
+			t.Errorf("with hasRecords %t, hasAsked is %t", hasRecords, hasAsked)
+		}
+	}
 }

@@ -184,7 +184,7 @@ func (f *registryFollower) placeShards(isRunning bool) error {
 			f.placementMutex.Unlock()
 		} else if definition.HasReplicaOn(f.env.Self) || slices.Contains(stored, name) || f.env.Log.HasGroup(shard.ComputeGroup(definition.ID)) {
 			openGroup.Go(func() (err error) {
-				opened[i], err = f.openShard(definition, placement, f.isNewShard(definition))
+				opened[i], err = f.openShard(definition, placement)
 				// A recovery of the registry may have lost the creation of the stored shard.
 				isWrongShard := errors.Is(err, storage.ErrWrongShard)
 				if isWrongShard && !name.IsRegistry() || !isWrongShard && isRunning && errors.Is(err, shard.ErrStoreNotOpen) {
@@ -216,8 +216,8 @@ func (f *registryFollower) placeShards(isRunning bool) error {
 	return err
 }
 
-func (n *Node) openShard(definition registry.ShardDefinition, placement replica.Placement, isNew bool) (*hostedShard, error) {
-	opened, err := shard.Open(&n.env, definition, placement, isNew)
+func (n *Node) openShard(definition registry.ShardDefinition, placement replica.Placement) (*hostedShard, error) {
+	opened, err := shard.Open(&n.env, definition, placement, func(hasRecords bool) bool { return n.isNewShard(definition, hasRecords) })
 	if err != nil {
 		return nil, err
 	}

@@ -210,7 +210,7 @@ func ComputeGroup(shardID entry.Hash) uint64 { return binary.BigEndian.Uint64(sh
 
 // Open restores a replica from disk. isNew tells whether the node's log predates the shard, which
 // allows the replica to found it. Call Start, and then Stop.
-func Open(env *Environment, definition registry.ShardDefinition, placement replica.Placement, isNew bool) (*Runner, error) {
+func Open(env *Environment, definition registry.ShardDefinition, placement replica.Placement, isNew func(hasRecords bool) bool) (*Runner, error) {
 	s := &Runner{
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:         env.Logger.With("shard", definition.Name),
@@ -233,7 +233,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	config := replica.Config{
 		Node: env.Self, ShardID: s.id, Genesis: definition.Genesis, Placement: placement,
 		Monitor: env.Monitor, Clock: env.Clock, Logger: s.logger, Point: s.applier.GetPoint(), GetSalvagedPosition: s.store.GetSalvagedPosition,
-		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: isNew && s.store.GetSalvagedPosition() == 0,
+		DiskEpoch: env.Log.GetIdentity().DiskEpoch, TrustDisk: env.TrustDisk, IsNew: s.store.GetSalvagedPosition() == 0 && isNew(s.store.GetPosition() > 0),
 	}
 	if s.inherits {
 		config.ImportGuard = s
