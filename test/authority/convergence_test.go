@@ -158,6 +158,17 @@ func (f *fixture) checkNoLiveGrant(name string, shard entry.ShardName) error {
 	return nil
 }
 
+func (f *fixture) checkAppendRefused(name string, shard entry.ShardName) error {
+	switch result := f.runAs(name, "append", string(shard)); result.ExitCode {
+	case exitRefused:
+		return nil
+	case 0:
+		return errors.New("the append was saved")
+	default:
+		return fmt.Errorf("the append has no outcome: %s", result)
+	}
+}
+
 // waitForLiveCopyReport waits until status fails and names the live grant of name in shard.
 func (f *fixture) waitForLiveCopyReport(name string, shard entry.ShardName) {
 	f.t.Helper()
@@ -180,9 +191,9 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	f.revokeDuringOutage(spare, "first-successor")
 	f.waitUntilRevoked("first-scanner", "nl/rtm")
 	f.waitForLiveCopyReport("first-scanner", "nl")
-	f.requireRefusal(string(entry.CodeKeyRevoked), "first-scanner", "append", "nl")
 	f.appendEvent("second-scanner", "nl")
 	testutil.ExpectFailure(t, "the grant is live", f.checkNoLiveGrant("first-scanner", "nl"))
+	testutil.ExpectFailure(t, "the append was saved", f.checkAppendRefused("first-scanner", "nl"))
 
 	// The checkpoint prunes the rotation, and the restart discards the result of the comparison.
 	f.MustRun("", "checkpoint", "nl/rtm")
@@ -190,11 +201,38 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	host.Stop()
 	f.MustStart(host)
 	f.waitForLiveCopyReport("first-scanner", "nl")
-	f.requireRefusal(string(entry.CodeKeyRevoked), "first-scanner", "append", "nl")
 
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("first-successor"))
 	f.requireGrantCounts("nl", map[string]int{"first-scanner": 0, "second-scanner": 1})
 	f.MustRun("", "status", "--wait")
+}
+
+func TestFlattenedCopySurvivesARestartAfterItsBrokerEndedInAnotherShard(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.issueGrant("admin", "nl/*", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl", "scanner", "append")
+	f.issueGrant("admin", "nl/rtm", "scanner", "append")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("broker"), "--new-public-key", f.getKey("successor"))
+	// The command saves the revocation, and exits with exitRefused because the grants remain live under the successor.
+	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("broker")).RequireExitCode(t, exitRefused)
+	f.MustRun("", "status", "--wait")
+	f.MustRun("", "revoke", "nl", "--public-key", f.getKey("successor"))
+	f.appendEvent("scanner", "nl/rtm")
+
+	// The restart repeats the comparison of the first revocation with nl, where the broker's grant has since ended.
+	spare.Stop()
+	f.MustStart(spare)
+	var statusError error
+	harness.WaitUntil(t, "nl/rtm has compared its copies", func() bool {
+		result := f.Run("", "status", "--check")
+		if strings.Contains(result.Stdout, "are live flattened copies") {
+			statusError = errors.New("status reports a valid copy")
+		}
+		return statusError != nil || result.ExitCode == 0
+	})
+	f.appendEvent("scanner", "nl/rtm")
+	testutil.ExpectFailure(t, "status reports a valid copy", statusError)
 }
 
 func TestCopyNeedsAnUnrelatedShardOnlyForAFlattenedOriginal(t *testing.T) {

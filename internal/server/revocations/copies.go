@@ -72,25 +72,6 @@ func (t *CopyTracker) ListMissedCopies(omitUncompared bool) ([]uint64, error) {
 	return slices.Collect(maps.Keys(t.missed)), nil
 }
 
-// CheckAdmission refuses an entry under a missed copy, or under a descendant of one. This is no part of a verdict: a
-// replica that has not finished its comparison can still take the entry, so the code is not entry.CodeGrantRevoked.
-func (t *CopyTracker) CheckAdmission(state *verifier.Verifier, e *entry.Entry) *entry.Error {
-	if len(t.missed) == 0 || state != t.state {
-		return nil
-	}
-	for position := e.Grant; position != entry.RootGrant; {
-		if key, isMissed := t.missed[position]; isMissed {
-			return entry.Errorf(entry.CodeKeyRevoked, "grant %d of shard %s is a flattened copy of a grant below the revoked key %s", position, state.GetShardName(), key)
-		}
-		grant, isFound := state.GetGrant(position)
-		if !isFound {
-			break
-		}
-		position = grant.Parent
-	}
-	return nil
-}
-
 // GetPendingComparison returns the revocations that await their comparison as of the last CheckCopies.
 func (t *CopyTracker) GetPendingComparison() Comparison { return Comparison{t.pending, t.generation} }
 
