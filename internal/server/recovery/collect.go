@@ -251,14 +251,14 @@ func (c *collector) newChain(log, otherLog *storage.StoredLog, last batch.Anchor
 	if otherLog != nil {
 		copies = append(copies, otherLog)
 	}
-	var sources []*source
+	// The signer source is first, because a peer without the records fails several requests for each one whose key is lost.
+	signers := log.NewSignerFinder()
+	sources := []*source{newSignerSource(signers)}
 	for _, copied := range copies {
 		sources = append(sources, newCopySource(log, copied))
 	}
 	objects, _ := c.getObjects() // addExtensions reports a failure.
 	sources = slices.Concat(sources, listObjectSources(log, objects), listGenesisSources(log, c.Genesis))
-	signers := log.NewSignerFinder()
-	sources = append(sources, newSignerSource(signers))
 	if c.ListProposed != nil {
 		created = newChainWithProposals(c.Store, log, last, sources, c.ListProposed)
 	} else {

@@ -2,14 +2,17 @@ package recovery
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"path"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -161,6 +164,32 @@ func TestRecoveryTakesLostPublicKeysFromEarlierRecords(t *testing.T) {
 			n.requireRecovery(giveHead(history, 5), history, lastPosition)
 			n.requireRecords(lastPosition)
 		})
+	}
+}
+
+// emptyPeer has no record, and counts the requests for one.
+type emptyPeer struct {
+	logtest.Copy
+	requestCount atomic.Int64
+}
+
+func (p *emptyPeer) ReadPage(context.Context, uint64, uint64, uint64) ([]byte, []entry.Hash, error) {
+	p.requestCount.Add(1)
+	return nil, nil, storage.ErrNotStored
+}
+
+func TestRecoveryOfLostPublicKeysDoesNotAskAPeerForEachRecord(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, appendEventsThrough(logtest.NewLog(t), lastPosition), lastPosition)
+	peer := &emptyPeer{Copy: logtest.Copy{Log: n.history}}
+	n.peers = []batch.Copy{peer}
+	n.changeFiles(".signers", deleteFile)
+	n.changeFiles("state", deleteFile)
+	n.start()
+	n.requireRecovery(giveHead(n.history, 5), n.history, lastPosition)
+	n.requireRecords(lastPosition)
+	if count := peer.requestCount.Load(); count >= lastPosition {
+		t.Errorf("the peer got %d requests, expected fewer than the %d records", count, lastPosition)
 	}
 }
 
