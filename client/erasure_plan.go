@@ -143,11 +143,17 @@ func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys [
 		_, isFound := state.GetNode(number)
 		return isFound
 	}
+	hasEpoch := false
 	for record, err := range c.FindRecords(ctx, plan.Shard, Query{Kind: entry.KindEpoch, To: plan.searchedPosition}) {
 		if err != nil {
 			return err
 		}
+		hasEpoch = true
 		plan.CoversAbandonedKeys = plan.CoversAbandonedKeys || slices.ContainsFunc(record.Entry.Epoch.LostNodes, isRegistered)
+	}
+	// An accepted loss can quarantine the records of a node that the epoch does not name.
+	if !plan.CoversAbandonedKeys && hasEpoch {
+		plan.CoversAbandonedKeys = c.mayHaveQuarantine(ctx, state, plan.Shard)
 	}
 	// A recovery at entry.FeatureLevelInitial has recorded no epoch.
 	if !plan.CoversAbandonedKeys && state.MayHaveUnlistedSpellings(plan.Shard) {

@@ -11,7 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
-// formerReplicaTimeout bounds the wait for the status of a node that shard has left.
+// formerReplicaTimeout bounds the wait for the status of a node that may keep abandoned records.
 const formerReplicaTimeout = 5 * time.Second
 
 // mayHaveFormerReplica reports whether a registered node that shard has left keeps its replica, or does not answer.
@@ -21,13 +21,25 @@ func (c *Client) mayHaveFormerReplica(ctx context.Context, state *registry.State
 		if !definition.HadReplicaOn(node.Number) || definition.HasReplicaOn(node.Number) {
 			return false
 		}
-		ctx, cancel := context.WithTimeout(ctx, formerReplicaTimeout)
-		defer cancel()
-		endpoint, err := c.GetEndpoint(ctx, shard.GetCountry(), node.Name)
-		if err != nil {
-			return true
-		}
-		status, err := transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).GetStatus, &api.GetStatusRequest{Shards: []string{string(shard)}})
+		status, err := c.fetchShardStatus(ctx, node, shard)
 		return err != nil || slices.ContainsFunc(status.Shards, func(listed *api.ShardStatus) bool { return listed.Shard == string(shard) })
 	})
+}
+
+// mayHaveQuarantine reports whether a node with a replica of shard reports a quarantine, or does not answer.
+func (c *Client) mayHaveQuarantine(ctx context.Context, state *registry.State, shard entry.ShardName) bool {
+	return slices.ContainsFunc(state.ListReplicaNodes(shard), func(node entry.Node) bool {
+		status, err := c.fetchShardStatus(ctx, node, shard)
+		return err != nil || slices.ContainsFunc(status.Problems, func(problem *api.Problem) bool { return problem.Code == transport.ProblemRecordsQuarantined })
+	})
+}
+
+func (c *Client) fetchShardStatus(ctx context.Context, node entry.Node, shard entry.ShardName) (*api.GetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, formerReplicaTimeout)
+	defer cancel()
+	endpoint, err := c.GetEndpoint(ctx, shard.GetCountry(), node.Name)
+	if err != nil {
+		return nil, err
+	}
+	return transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).GetStatus, &api.GetStatusRequest{Shards: []string{string(shard)}})
 }

@@ -243,6 +243,12 @@ func TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine(t *testing.T
 	if !hasFileWithText(t, quarantine, "kept-payload") {
 		t.Error("the quarantine lacks the event that is not erased")
 	}
+	// Only the quarantine has an event of this key.
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "kept")
+	waitForErasureInQuarantine(t, cluster, "kept-payload")
+	testutil.RequireNoError(t, os.RemoveAll(quarantine))
+	cluster.MustRun("", "status", "--wait")
+	cluster.Run("", "erase", "nl/rtm", "--key", "unknown").RequireExitCode(t, 3)
 
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", damagedKey)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 const (
@@ -41,7 +42,7 @@ const (
 	problemNodeRemoved         = "node_removed"
 	problemObjectUnknown       = "object_unknown"
 	problemLogErasureOverdue   = "log_erasure_overdue"
-	problemRecordsQuarantined  = "records_quarantined"
+	problemRecordsQuarantined  = transport.ProblemRecordsQuarantined
 	problemRegistryCopyCorrupt = "registry_copy_corrupt"
 	problemRegistryFork        = "registry_fork"
 	problemSplitMissing        = "split_missing"
