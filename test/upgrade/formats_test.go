@@ -33,8 +33,8 @@ func (r release) listStoredFormats() []storedFormat {
 	receiptPaths := testutil.Must(filepath.Glob(r.getPath("new-receipts", "*")))
 	return []storedFormat{
 		{"write-ahead log", serve, filepath.Join(node.DataDirectory, "storage"), "has format version 4", []string{level3Release}},
-		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 3", []string{level3Release}},
-		{"registry", serve, "", "is at feature level 4", []string{firstRelease, previousRelease, latestRelease}},
+		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 4", nil},
+		{"registry", serve, "", "zz.registry-copy/state has format version 4", []string{firstRelease, previousRelease, latestRelease}},
 		{"updated backup", []string{"fsck", "--backup", r.getPath("backup")}, "", versionCode, nil},
 		{"new backup", []string{"fsck", "--backup", r.getPath("new-backup")}, "", versionCode, nil},
 		{"export", withConfig("audit", "--export", r.getPath("export")), "", versionCode, nil},
