@@ -246,9 +246,6 @@ func TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine(t *testing.T
 	// Only the quarantine has an event of this key.
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "kept")
 	waitForErasureInQuarantine(t, cluster, "kept-payload")
-	testutil.RequireNoError(t, os.RemoveAll(quarantine))
-	cluster.MustRun("", "status", "--wait")
-	cluster.Run("", "erase", "nl/rtm", "--key", "unknown").RequireExitCode(t, 3)
 
 	cluster.MustRun(damagedEvent, "append", "nl/rtm")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", damagedKey)
@@ -258,6 +255,9 @@ func TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine(t *testing.T
 		err = errors.New("the quarantine keeps the damaged record of an erased key")
 	}
 	testutil.ExpectFailure(t, "keeps the damaged record", err)
+
+	testutil.RequireNoError(t, os.RemoveAll(quarantine))
+	harness.WaitUntil(t, "erase refuses a key without events", func() bool { return cluster.Run("", "erase", "nl/rtm", "--key", "unknown").ExitCode == 3 })
 }
 
 // corruptRecordsOfKey invalidates the checksum of each record with key on process, which must be stopped.

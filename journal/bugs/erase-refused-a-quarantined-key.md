@@ -6,7 +6,7 @@
 
 **Cause.** A plan covered keys without events only after an epoch that names a registered lost node. This epoch names none.
 
-**Fix.** After any epoch, it also covers them while a replica's node reports `records_quarantined`, or does not answer.
+**Fix.** After any epoch, it also covers them while a replica's node reports `records_quarantined`, or does not answer. A node reports that before it answers `recover`: with only the periodic check, an immediate `erase` was still refused.
 
 **Open: feature level 1.** A recovery there records no epoch. Asking the replicas of every shard that has existed at that level would let any silent node delay ordinary erasures, and was not attempted.
 

@@ -141,6 +141,8 @@ func (s *adminService) Recover(ctx context.Context, request *connect.Request[api
 	previousState := hosted.GetStatus().State
 	s.logger.Warn("an operator requested recovery", "shard", hosted.GetName(), "state", previousState, "public_key", transport.GetPeer(ctx).PublicKey)
 	plan, err := (*Node)(s).recoverShard(ctx, hosted, request.Msg)
+	// An erasure that follows at once must find the quarantine in the status.
+	s.health.recordProblem(s.logger, problemRecordsQuarantined, (*Node)(s).checkQuarantine(""))
 	if err != nil {
 		return nil, err
 	}
