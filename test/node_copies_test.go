@@ -167,6 +167,10 @@ func TestRecoverContinuesFromTheIntactPrefixOfAStoreThatDoesNotOpen(t *testing.T
 		t.Fatalf("the refusal does not offer %s: %s", acceptance, result)
 	}
 	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=1,"+acceptance)
+	if !hasFileWithText(t, getQuarantinePath(damaged), "DAMAGED-record") {
+		t.Fatal("the quarantine lacks the damaged record")
+	}
+	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(damaged)))
 	cluster.MustRun("", "status", "--wait")
 	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
 	cluster.MustRun("", "audit", "nl/rtm")

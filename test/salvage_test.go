@@ -306,7 +306,9 @@ func TestRecoverOffersThePrefixOfASalvagedStoreWithDamageBeforeItsCheckpoint(t *
 		err = fmt.Errorf("expected an offer of position 11: %s", result)
 	}
 	testutil.RequireNoError(t, err)
-	requireRecoveryAfterReceipts(t, cluster, receipts)
+	acceptLossAfterReceipts(cluster, receipts)
+	removeQuarantinedDamage(t, cluster, damagedKey)
+	requireHealthAfterRecovery(t, cluster, receipts)
 }
 
 func TestRecoverOffersThePrefixOfADamagedLastCopyWhoseStoreOpens(t *testing.T) {
@@ -360,8 +362,12 @@ func TestRecoverCombinesTheRecordsOfTwoSalvagedStores(t *testing.T) {
 // requireRecoveryAfterReceipts accepts the loss after receipts, and requires that the shard keeps them and takes appends.
 func requireRecoveryAfterReceipts(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
 	t.Helper()
-	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", fmt.Sprint("nl/_registry=1,nl/rtm=", receipts[len(receipts)-1].Position))
+	acceptLossAfterReceipts(cluster, receipts)
 	requireHealthAfterRecovery(t, cluster, receipts)
+}
+
+func acceptLossAfterReceipts(cluster *harness.Cluster, receipts []harness.ResultLine) {
+	cluster.MustRun("", "recover", "nl/*", "--accept-loss-after", fmt.Sprint("nl/_registry=1,nl/rtm=", receipts[len(receipts)-1].Position))
 }
 
 func requireHealthAfterRecovery(t *testing.T, cluster *harness.Cluster, receipts []harness.ResultLine) {
@@ -475,7 +481,9 @@ func TestRecoverRepairsThePrefixOfADamagedLastCopyFromALaggingPeer(t *testing.T)
 	restoreOnNode(cluster, cluster.Nodes[1], directory)
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=8", "nl/rtm")
-	requireRecoveryAfterReceipts(t, cluster, receipts)
+	acceptLossAfterReceipts(cluster, receipts)
+	removeQuarantinedDamage(t, cluster, damagedKey)
+	requireHealthAfterRecovery(t, cluster, receipts)
 }
 
 func TestRecoverRepairsTheGenesisOfTheLastCopyFromTheRegistry(t *testing.T) {
