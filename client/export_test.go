@@ -67,3 +67,18 @@ func (o *Outbox) DowngradeFormat(version int) error {
 		return cmp.Or(err, tx.MoveBucket(queueBucket, tx.Bucket(versionBucket), parent), tx.DeleteBucket(versionBucket))
 	})
 }
+
+// DowngradeRequeuedKeys gives the requeued entries the keys of versions 1 and 2, which have no queue order.
+func (o *Outbox) DowngradeRequeuedKeys() error {
+	return o.database.Update(func(tx *bbolt.Tx) (err error) {
+		queue, ids := getQueue(tx), map[string]string{}
+		cursor := queue.Cursor()
+		for key, id := cursor.First(); isRequeued(key); key, id = cursor.Next() {
+			ids[string(key)] = string(id)
+		}
+		for key, id := range ids {
+			err = cmp.Or(err, queue.Delete([]byte(key)), queue.Put([]byte(key[:8]+key[16:]), []byte(id)))
+		}
+		return err
+	})
+}

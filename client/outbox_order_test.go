@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -86,4 +87,51 @@ func TestRefusedEntryIsRetriedBehindAnEarlierRefusedOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEntryThatAnEarlierVersionRequeuedFollowsEarlierPositions(t *testing.T) {
+	f, directory := newFixture(t, 1), t.TempDir()
+	outbox, backupPosition := openOutbox(t, directory), f.Log.GetPosition()
+	enqueuePayloads(t, outbox, "first", "second")
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.restoreLog(f.Log.Fork(f.Log.GetPosition() - 1))
+	testutil.RequireNoError(t, outbox.CheckReceipts(t.Context(), f.client))
+	enqueuePayloads(t, outbox, "second")
+	testutil.RequireNoError(t, errors.Join(outbox.DowngradeRequeuedKeys(), outbox.DowngradeFormat(2), outbox.Close()))
+
+	outbox = openOutbox(t, directory)
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.restoreLog(f.Log.Fork(backupPosition))
+	testutil.RequireNoError(t, outbox.CheckReceipts(t.Context(), f.client))
+	enqueuePayloads(t, outbox, "first", "second")
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.requireUploaded(outbox, "first", "second")
+}
+
+func TestRefusalsOfAnEarlierReleaseAreRetriedInSeparateBatches(t *testing.T) {
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	outbox.KeepsKeyOrder = true
+	var entries []client.OutboxEntry
+	for _, id := range []string{"release", "hold"} {
+		entries = append(entries, client.OutboxEntry{ID: []byte(id), Events: []entry.Event{{Type: id, Key: []byte("box")}}})
+	}
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(entries...), outbox.Upload(t.Context(), f.newScanClient(), nil), outbox.ResetKeyOrders()))
+	for _, retried := range entries {
+		testutil.RequireNoError(t, errors.Join(outbox.Enqueue(retried), outbox.Upload(t.Context(), f.client, nil)))
+	}
+	testutil.ExpectFailure(t, "it could now follow a later event of its key", testutil.Must(outbox.GetResult([]byte("hold"))).Err)
+}
+
+func TestPruneKeepsARepeatThatWaitsForALostEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	outbox, backupPosition := openOutbox(t, t.TempDir()), f.Log.GetPosition()
+	outbox.GetOrderGroup = func(id []byte) string { return string(id) }
+	enqueuePayloads(t, outbox, "first", "second")
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	testutil.RequireNoError(t, outbox.KeepRepeats(client.OutboxEntry{ID: []byte("second"), Events: []entry.Event{{Type: "scan", Key: []byte("box"), Payload: []byte("second")}}}))
+	f.restoreLog(f.Log.Fork(backupPosition))
+	testutil.RequireNoError(t, errors.Join(outbox.Upload(t.Context(), f.client, nil), outbox.Prune(time.Now().Add(time.Hour))))
+	requireQueuedCount(t, outbox, 1)
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.requirePayloads("second")
 }

@@ -76,7 +76,10 @@ func recordKeyOrder(tx *bbolt.Tx, finished *queuedEntry) (err error) {
 		isRecorded[prefix] = true
 		markKey := slices.Concat(prefix[:], finished.id)
 		if order := getKeyOrder(retriable, markKey); finished.record.outcome != Refused {
-			err = cmp.Or(err, deleteKeys(retriable, prefix[:], func(key []byte) bool { return getKeyOrder(retriable, key) <= order }))
+			err = cmp.Or(err, deleteKeys(retriable, prefix[:], func(key []byte) bool {
+				// A requeued entry superseded the earlier refusals when it was first saved. Only other requeued entries can precede it now.
+				return getKeyOrder(retriable, key) <= order && (!isRequeued(finished.queueKey) || getFormerReceipts(tx, key[len(prefix):]) != nil)
+			}))
 		} else if order == math.MaxUint64 {
 			sequence, sequenceErr := retriable.NextSequence()
 			err = cmp.Or(err, sequenceErr, retriable.Put(markKey, binary.AppendUvarint(nil, firstKeyOrder+sequence)))

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"go.etcd.io/bbolt"
@@ -44,6 +45,11 @@ func (o *Outbox) KeepRepeats(entries ...OutboxEntry) error {
 	}))
 }
 
+func hasKeptRepeat(tx *bbolt.Tx, id []byte) bool {
+	repeats := tx.Bucket(repeatBucket)
+	return repeats != nil && repeats.Get(id) != nil
+}
+
 // listRepeatedIDs returns the keys of repeatBucket.
 func listRepeatedIDs(tx *bbolt.Tx) (ids [][]byte) {
 	if repeats := tx.Bucket(repeatBucket); repeats != nil {
@@ -56,13 +62,21 @@ func listRepeatedIDs(tx *bbolt.Tx) (ids [][]byte) {
 }
 
 // resolveRepeats follows a check of the receipts. It queues the repeats of lost entries in their former order,
-// and discards the others unless their receipts are deferred.
+// and discards the others unless their receipts are deferred. With GetOrderGroup, a repeat stays kept while an earlier entry is lost.
 func (o *Outbox) resolveRepeats() error {
 	var ids [][]byte
 	if err := o.runReadTransaction(func(tx *bbolt.Tx) error {
-		ids = slices.DeleteFunc(listRepeatedIDs(tx), func(id []byte) bool {
+		firstLostOrder := uint64(math.MaxUint64)
+		if ids = listRepeatedIDs(tx); len(ids) > 0 && o.GetOrderGroup != nil {
+			visitLostEntries(tx, func(id []byte, order uint64) {
+				if !hasKeptRepeat(tx, id) {
+					firstLostOrder = min(firstLostOrder, order)
+				}
+			})
+		}
+		ids = slices.DeleteFunc(ids, func(id []byte) bool {
 			record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
-			return record.outcome == Saved && isDeferred(tx, record.getReceipt(o.shard))
+			return record.outcome == Saved && isDeferred(tx, record.getReceipt(o.shard)) || record.isLost() && record.getFormerOrder() > firstLostOrder
 		})
 		return nil
 	}); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 
 	"go.etcd.io/bbolt"
 
@@ -56,36 +57,50 @@ func (r *outboxRecord) pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
 // lostBucket has the IDs of the entries that a restore has lost, until they are queued again, skipped or pruned. It is created on first use.
 var lostBucket = []byte("lost/1")
 
+// visitLostEntries calls visit with each ID in lostBucket and its former queue order.
+func visitLostEntries(tx *bbolt.Tx, visit func(id []byte, order uint64)) {
+	if lost := tx.Bucket(lostBucket); lost != nil {
+		cursor := lost.Cursor()
+		for id, _ := cursor.First(); id != nil; id, _ = cursor.Next() {
+			// GetResult and Enqueue report a damaged record.
+			record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
+			visit(id, record.getFormerOrder())
+		}
+	}
+}
+
 // checkOrderGroups fails if an entry of batch has to follow a lost one. Of requeued entries, it first returns those before that entry.
 func (u *upload) checkOrderGroups(batch []queuedEntry) ([]queuedEntry, error) {
 	if u.GetOrderGroup == nil {
 		return batch, nil
 	}
 	lostCounts, firstLostOrders := map[string]int{}, map[string]uint64{}
+	// A repeat that resolveRepeats has left kept counts as queued, so later entries of every group wait for it.
+	lostCount, firstRepeatOrder := 0, uint64(math.MaxUint64)
 	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
-		if tx.Bucket(lostBucket) == nil {
-			return nil
-		}
-		return tx.Bucket(lostBucket).ForEach(func(id, _ []byte) error {
-			// GetResult and Enqueue report a damaged record.
-			record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
-			group, order := u.GetOrderGroup(id), record.getFormerOrder()
+		visitLostEntries(tx, func(id []byte, order uint64) {
+			group := u.GetOrderGroup(id)
 			lostCounts[group]++
 			firstLostOrders[group] = min(cmp.Or(firstLostOrders[group], order), order)
-			return nil
+			if lostCount++; hasKeptRepeat(tx, id) {
+				firstRepeatOrder = min(firstRepeatOrder, order)
+			}
 		})
+		return nil
 	}); err != nil || len(lostCounts) == 0 {
 		return batch, u.convertError(err)
 	}
 	for index, queued := range batch {
-		group := u.GetOrderGroup(queued.id)
-		if group == "" || lostCounts[group] == 0 || getQueueOrder(queued.queueKey) <= firstLostOrders[group] {
+		group, order := u.GetOrderGroup(queued.id), getQueueOrder(queued.queueKey)
+		if group != "" && lostCounts[group] > 0 && order > firstLostOrders[group] {
+			lostCount = lostCounts[group]
+		} else if order <= firstRepeatOrder {
 			continue
 		}
 		if index > 0 && isRequeued(queued.queueKey) {
 			return batch[:index], nil
 		}
-		return nil, entry.Errorf(entry.CodeUnsafeChange, "the queued entry with key %.200q follows %d entries that a restore has lost", queued.content.Events[0].Key, lostCounts[group])
+		return nil, entry.Errorf(entry.CodeUnsafeChange, "the queued entry with key %.200q follows %d entries that a restore has lost", queued.content.Events[0].Key, lostCount)
 	}
 	return batch, nil
 }

@@ -103,7 +103,8 @@ func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	err := records.ForEach(func(id, encoded []byte) error {
 		// GetResult and Enqueue report a damaged record.
 		record, err := decodeOutboxRecord(id, encoded)
-		if err == nil && record.outcome != Unknown && record.finishTime < cutoff {
+		// A lost entry with a kept repeat counts as queued.
+		if err == nil && record.outcome != Unknown && record.finishTime < cutoff && (!record.isLost() || !hasKeptRepeat(tx, id)) {
 			expired = append(expired, id)
 			return nil
 		}

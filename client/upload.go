@@ -382,6 +382,10 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 			if record.finishTime = now; record.outcome == Saved || isRequeued(batch[i].queueKey) {
 				record.queueOrder = getQueueOrder(batch[i].queueKey)
 			}
+			// The key that version 1 or 2 gave to a requeued entry has no queue order, so the new position stands in.
+			if record.outcome == Saved && record.queueOrder < countryPositionOrders {
+				record.queueOrder = 0
+			}
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
 			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id), recordKeyOrder(tx, &batch[i]))
 		}

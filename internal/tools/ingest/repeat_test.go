@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
@@ -85,4 +87,84 @@ func TestLostLinesKeepTheirOrderAfterAnOfflineRepeat(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLineWithAnIDWaitsForLinesThatAreKnownToBeLost(t *testing.T) {
+	t.Parallel()
+	for name, input := range map[string]string{"lost": "1=scan1 2=scan2 3=scan3", "refused": "1=scan1 2=scan2 3=hold"} {
+		t.Run(name, func(t *testing.T) {
+			f, lastLine := newFixture(t), strings.Fields(input)[2]
+			f.appendLines(f.writer, AssumeNothing, input)
+			f.restoreShard()
+			unrestricted := f.cluster.NewClient(f.cluster.Country.AdminSigner)
+			f.appendLines(unrestricted, AssumeNothing, "")
+			f.appendLines(unrestricted, AssumeNothing, lastLine)
+			f.requireLog("scan1")
+			f.appendLines(unrestricted, AssumeNothing, input)
+			f.requireLog("scan1 scan2 " + strings.TrimPrefix(lastLine, "3="))
+		})
+	}
+}
+
+func TestOfflineRepeatWaitsForTheLostLinesOfAnEarlierInput(t *testing.T) {
+	t.Parallel()
+	for skipsLost, expected := range map[bool]string{false: "scan1 scan2 scan3 scan4", true: "scan1 scan3 scan4"} {
+		testutil.RunBubble(t, func(t *testing.T) {
+			f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+			for _, input := range []string{"scan1", "scan2", "scan3"} {
+				f.appendLines(f.writer, AssumeNothing, input)
+			}
+			f.cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+			f.appendLines(f.writer, AssumeRepeat, "scan3")
+			f.restoreShard()
+			for _, input := range []string{"", "scan4"} {
+				if !f.appendLines(f.writer, AssumeNothing, input).hasFailure {
+					t.Errorf("input %q has succeeded, although scan2 is lost", input)
+				}
+			}
+			f.requireLog("scan1")
+			input := "scan2"
+			if f.options.SkipsLostEntries = skipsLost; skipsLost {
+				input = ""
+			}
+			if f.appendLines(f.writer, AssumeRepeat, input).hasFailure {
+				t.Errorf("input %q has failed", input)
+			}
+			f.requireLog(expected)
+		})
+	}
+}
+
+func TestRepeatOfALostLineSupersedesOnlyEarlierRefusedLines(t *testing.T) {
+	t.Parallel()
+	t.Run("later", func(t *testing.T) {
+		f := newFixture(t)
+		f.appendLines(f.writer, AssumeNothing, "1=scan1 2=scan2 3=hold")
+		f.restoreShard()
+		f.appendLines(f.writer, AssumeNothing, "2=scan2")
+		f.appendLines(f.cluster.NewClient(f.cluster.Country.AdminSigner), AssumeNothing, "3=hold")
+		f.requireLog("scan1 scan2 hold")
+	})
+	t.Run("earlier", func(t *testing.T) {
+		f, input := newFixture(t), "1=scan1 2=release 3=scan3"
+		unrestricted := f.cluster.NewClient(f.cluster.Country.AdminSigner)
+		f.appendLines(unrestricted, AssumeNothing, input)
+		f.restoreShard()
+		f.appendLines(f.writer, AssumeNothing, input)
+		f.appendLines(unrestricted, AssumeNothing, input)
+		f.requireLog("scan1 scan3")
+	})
+}
+
+func TestCorrectedInputIsRepeatedAfterARestore(t *testing.T) {
+	t.Parallel()
+	f, corrected := newFixture(t), "scan1 scan2 scan3 scan4"
+	f.appendLines(f.writer, AssumeNothing, "scan1 scan2 scanTypo scan4")
+	f.appendLines(f.writer, AssumeRepeat, corrected)
+	f.restoreShard()
+	var err error
+	if f.appendLines(f.writer, AssumeRepeat, corrected).hasFailure {
+		err = fmt.Errorf("the queue has stopped after %q", f.readLog())
+	}
+	testutil.ExpectFailure(t, `the queue has stopped after ["scan1" "scan2"]`, err)
 }

@@ -74,6 +74,8 @@ type Run struct {
 	hasInput        bool
 	// isNew has the IDs that have joined the queue just before the running upload.
 	isNew map[string]bool
+	// isRetried has those of isNew that have an ID from the input, and were refused or lost.
+	isRetried map[string]bool
 	// owners caches inputTable.mapAdoptedInputs during an upload.
 	owners map[inputID]inputID
 	// uploadErr is the failure of the last upload, which ended at uploadTime.
@@ -87,7 +89,7 @@ type Run struct {
 
 // OpenRun opens the outbox. The caller must call Close.
 func OpenRun(ctx context.Context, logClient *client.Client, options Options, report Reporter) (*Run, error) {
-	run := &Run{options: options, logClient: logClient, report: report, isNew: map[string]bool{}}
+	run := &Run{options: options, logClient: logClient, report: report, isNew: map[string]bool{}, isRetried: map[string]bool{}}
 	source, err := inspectSource(options.Source)
 	if err := cmp.Or(err, run.checkShard(ctx)); err != nil {
 		return nil, err
@@ -220,6 +222,7 @@ func (r *Run) appendBatch(ctx context.Context, batch []Entry) error {
 		}
 	}
 	uploaded, err := r.appendEntries(ctx, entries)
+	clear(r.isRetried)
 	if clear(r.isNew); err != nil {
 		return err
 	}
@@ -279,6 +282,9 @@ func (r *Run) identifyEntry(ctx context.Context, inputs []Entry, namedFingerprin
 		namedFingerprints[input.ID] = queued.Fingerprint
 	}
 	r.isNew[string(queued.ID)] = !isAccepted
+	if input.ID != "" && stored.Outcome == client.Refused {
+		r.isRetried[string(queued.ID)] = true
+	}
 	return queued, result, nil
 }
 

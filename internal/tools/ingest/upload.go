@@ -103,7 +103,7 @@ func (r *Run) getOrderGroup(id []byte) string {
 		input = owner
 	}
 	if bytes.HasPrefix(id, namedLines.encodePrefix()) {
-		input, isValid = namedLines, !r.isNew[string(id)]
+		input, isValid = namedLines, !r.isNew[string(id)] || r.isRetried[string(id)]
 	}
 	if !isValid {
 		return ""
@@ -185,7 +185,7 @@ func (r *Run) uploadQueue(ctx context.Context) error {
 	}
 	count, err := r.outbox.CountQueued()
 	if count > 0 {
-		return r.newQueuedError(entry.Errorf(entry.CodeUnavailable, "the shard cannot prove the receipts of %d repeated entries now", count))
+		return r.newQueuedError(entry.Errorf(entry.CodeUnavailable, "the shard cannot prove the receipts of %d repeated entries now, or they follow lost lines, which need a repeat or --skip-lost", count))
 	}
 	return err
 }
