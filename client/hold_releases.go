@@ -13,9 +13,10 @@ import (
 )
 
 // ResolveHold applies to a row's open hold the releases within bounds that went to other rows: those of the identifier's
-// other spellings, and of a port that was split from its shard after the hold. It reads the log, because such a row expires.
+// other spellings, and of a port that was split from its shard after the hold. It reads the log, because such a row expires,
+// and because a release counts after any erasure, whereas that of a whole key removes its row.
 // If the hold was opened again after such a release, the result describes that entry.
-// hasAllReleases states that no other spelling has an event in the shard of hold.
+// hasAllReleases states that no other spelling has a row in the shard of hold.
 func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Query, hold rules.Hold, hasAllReleases bool) (resolved rules.Hold, isOpen bool, err error) {
 	cutoffs, err := c.findPortCutoffs(ctx, bounds, hold)
 	if err != nil {
@@ -28,11 +29,9 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 	// Earlier records may be evicted, so the read starts at the first one that can change the result.
 	holdQuery := bounds[hold.Shard]
 	holdQuery.From = hold.Position
-	var firstPosition uint64
-	if !hasAllReleases {
-		if firstPosition, err = c.findOtherSpellingPosition(ctx, holdQuery, hold); err != nil {
-			return hold, true, err
-		}
+	firstPosition, err := c.findOtherSpellingPosition(ctx, holdQuery, hold, hasAllReleases)
+	if err != nil {
+		return hold, true, err
 	}
 	if len(releasedCutoffs) != 0 {
 		lastReleased := hold.Position
@@ -99,12 +98,20 @@ func (c *Client) listReleasedCutoffs(ctx context.Context, bounds map[entry.Shard
 
 // findOtherSpellingPosition returns the first position of another spelling in hold.Shard within the bounds of query, or 0.
 // It reads no record, since those may be evicted.
-func (c *Client) findOtherSpellingPosition(ctx context.Context, query Query, hold rules.Hold) (uint64, error) {
+func (c *Client) findOtherSpellingPosition(ctx context.Context, query Query, hold rules.Hold, hasAllReleases bool) (uint64, error) {
 	for _, spelling := range epcis.ListSpellings(hold.Key)[1:] {
 		query.Keys = append(query.Keys, []byte(spelling))
 	}
 	if len(query.Keys) == 0 {
 		return 0, nil
+	}
+	if hasAllReleases {
+		// Only a spelling whose whole key is erased remains, and only feature level 1 admits one.
+		if mayHaveSpellings, err := c.MayHaveUnlistedSpellings(ctx, hold.Shard); err != nil || !mayHaveSpellings {
+			return 0, err
+		}
+		// One replica's list is enough, since an omitted release only keeps the hold.
+		query.AllowIncomplete = true
 	}
 	for list, err := range c.FindPositions(ctx, hold.Shard, query) {
 		if err != nil {
