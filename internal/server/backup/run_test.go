@@ -146,11 +146,6 @@ func TestRunDiscardsOnlyTheLostRecordsOfAnInterruptedRun(t *testing.T) {
 	}
 }
 
-// losePort returns the registry to size, which precedes the port's creation.
-func (f *runFixture) losePort(size uint64) {
-	f.Country.Registry = f.ServeLog(f.Country.Registry.Fork(size))
-}
-
 func TestRunRemovesTheIncompleteCopyOfALostShard(t *testing.T) {
 	for name, isCreatedAgain := range map[string]bool{"lost": false, "created again": true} {
 		t.Run(name, func(t *testing.T) {
@@ -159,7 +154,7 @@ func TestRunRemovesTheIncompleteCopyOfALostShard(t *testing.T) {
 			testutil.RequireNoError(t, f.runBackup(nil))
 			size, expected := f.Country.Registry.GetPosition(), []*logtest.Log{f.Log}
 			f.interruptRun(predecessor.CreatePendingPort("nl/ams"))
-			if f.losePort(size); isCreatedAgain {
+			if f.TruncateRegistry(size); isCreatedAgain {
 				expected = append(expected, f.CreateShard("nl/ams"))
 			}
 			testutil.RequireNoError(t, f.runBackup(nil))
@@ -179,7 +174,7 @@ func TestRunKeepsTheCompleteCopyOfALostShard(t *testing.T) {
 	size := f.Country.Registry.GetPosition()
 	lost := f.CreateShard("nl/ams")
 	testutil.RequireNoError(t, f.runBackup(nil))
-	f.losePort(size)
+	f.TruncateRegistry(size)
 	f.ServeLog(predecessor.CreatePendingPort("nl/ams"))
 	testutil.RequireCode(t, f.runBackup(nil), entry.CodeForkDetected)
 	f.requireRestore(f.Log, lost)

@@ -186,6 +186,21 @@ func (c *Cluster) ServeLog(log *logtest.Log) *logtest.Log {
 	return log
 }
 
+// TruncateRegistry replaces the registry by its first size entries, as a restore from an older backup does.
+func (c *Cluster) TruncateRegistry(size uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.Country.Registry = c.Country.Registry.Fork(size)
+	c.logs[c.Country.Registry.Name] = c.Country.Registry
+}
+
+// getRegistryPosition returns the size of the registry of log's country. It may run beside TruncateRegistry.
+func (c *Cluster) getRegistryPosition(log *logtest.Log) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return log.Country.Registry.GetPosition()
+}
+
 // SetLeader makes leader, which may be nil, the leader of every shard in a new term.
 func (c *Cluster) SetLeader(leader *Node) {
 	c.mutex.Lock()

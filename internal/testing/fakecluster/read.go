@@ -28,6 +28,7 @@ const (
 // prefix is the part of a log that a node serves at one moment.
 type prefix struct {
 	*logtest.Log
+	cluster  *Cluster
 	size     uint64
 	behavior Behavior
 }
@@ -37,7 +38,7 @@ func (n *Node) getPrefix(shard string) (prefix, error) {
 	if err != nil {
 		return prefix{}, err
 	}
-	served := prefix{Log: log, size: log.GetPosition()}
+	served := prefix{Log: log, cluster: n.cluster, size: log.GetPosition()}
 	if log.Name.IsRegistry() {
 		served.size = min(served.size, cmp.Or(n.getBehavior().MaxRegistryPosition, served.size))
 	} else {
@@ -64,7 +65,7 @@ func (p prefix) encodeHead() []byte {
 	return head.Encode()
 }
 
-func (p prefix) getRegistryPosition() uint64 { return p.Country.Registry.GetPosition() }
+func (p prefix) getRegistryPosition() uint64 { return p.cluster.getRegistryPosition(p.Log) }
 
 func (p prefix) authorize(peer transport.Peer) error {
 	if !p.Name.IsRegistry() && !p.CopyVerifier().HasPermission(peer.PublicKey, entry.PermissionRead, 0) {

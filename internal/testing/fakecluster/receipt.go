@@ -32,7 +32,7 @@ func (s *readService) GetLeafProof(ctx context.Context, request *connect.Request
 func (n *Node) proveResults(log *logtest.Log, response *api.AppendResponse) (err error) {
 	if slices.ContainsFunc(response.Results, func(result *api.AppendResult) bool { return result.Outcome == api.Outcome_OUTCOME_SAVED }) {
 		head := log.SignHead(log.GetPosition(), n.getBehavior().HeadSigners...)
-		response.Proof, err = transport.NewReceiptHead(&head, log.Country.Registry.GetPosition()).ProveResults(response.Results, receiptTree{log})
+		response.Proof, err = transport.NewReceiptHead(&head, n.cluster.getRegistryPosition(log)).ProveResults(response.Results, receiptTree{log})
 	}
 	return err
 }
