@@ -47,7 +47,7 @@ func newS3Bucket(address *url.URL, transport http.RoundTripper) (Bucket, error) 
 		Creds: credentials.New(key), Secure: endpoint.Scheme == "https", MaxRetries: 3,
 		// For any host but Amazon's, the region is only a part of the signature.
 		Region:    cmp.Or(region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
-		Transport: singleHostTransport{transport, endpoint.Hostname(), address.Host},
+		Transport: singleHostTransport{errorDocumentTransport{transport}, endpoint.Hostname(), address.Host},
 	})
 	if err != nil {
 		return nil, err

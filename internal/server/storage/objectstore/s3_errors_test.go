@@ -1,0 +1,54 @@
+package objectstore
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// listResponseErrors returns the error of each operation on a store whose every response has status and body.
+func listResponseErrors(t *testing.T, status int, body string) map[string]error {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(status)
+		_, _ = io.WriteString(response, body)
+	}))
+	defer server.Close()
+	bucket, ctx := testutil.Must(Open(fmt.Sprintf("s3://bucket/archive?endpoint=%s", server.URL))).(*s3Bucket), t.Context()
+	_, readErr := bucket.ReadRange(ctx, "object", 0, 1)
+	_, listErr := bucket.List(ctx, "")
+	return map[string]error{
+		"ReadRange": readErr, "List": listErr, "Put": putBytes(t, bucket, "object", nil, nil), "PutMarker": bucket.PutMarker(ctx, "object", nil),
+		"Create": bucket.Create(ctx, "object", nil), "AbortUploads": bucket.AbortUploads(ctx, ""), "CheckDeletion": bucket.CheckDeletion(ctx),
+	}
+}
+
+func TestS3ErrorOmitsABodyThatIsNoErrorDocument(t *testing.T) {
+	const payload = "consignee"
+	for status, body := range map[int]string{
+		http.StatusInternalServerError:  "(\xb5/\xfd" + payload,
+		http.StatusBadRequest:           "<html><body>" + payload + "</body></html>",
+		http.StatusNonAuthoritativeInfo: payload,
+	} {
+		for operation, err := range listResponseErrors(t, status, body) {
+			if err == nil || strings.Contains(err.Error(), payload) || !strings.Contains(err.Error(), http.StatusText(status)) {
+				t.Errorf("%s returned %v, expected status %d without the body", operation, err, status)
+			}
+		}
+	}
+}
+
+func TestS3ErrorKeepsTheMessageOfAnErrorDocument(t *testing.T) {
+	const message = "The bucket is over its quota."
+	for operation, err := range listResponseErrors(t, http.StatusBadRequest, "<Error><Code>QuotaExceeded</Code><Message>"+message+"</Message></Error>") {
+		if err == nil || !strings.Contains(err.Error(), message) {
+			t.Errorf("%s returned %v, expected the store's message", operation, err)
+		}
+	}
+}
