@@ -9,9 +9,9 @@
 
 **Fix of the data directory.** State files have version 4. They are local to a node, and there was no downgrade before either, so a rolling upgrade is unaffected.
 
-**Open: the object store.** Nodes of earlier releases share it until `upgrade finalize`, so an object's version may rise only from then on. That needs a format that depends on the feature level, and was not attempted.
-Repeated on empty disks, this version's restore has the port.
+**Fix of the object store.** Nodes of earlier releases share it until `upgrade finalize`, so no version could rise before that. But they refuse a store with any marker in `country/` besides their own.
+The owner record of feature level 4, which precedes every upload at that level, now follows the marker `country/needs-feature-level-4`.
 
-**Test.** `TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore` asserts the first part, and has the second as an expected failure.
+**Tests.** `TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore`, `TestLevelMarkerNeitherClaimsNorCreatesAStore`.
 
-**Cost.** Store state 4.
+**Cost.** Store state 4, and one empty object. The earlier releases' refusal names the marker, but speaks of another country.

@@ -14,14 +14,13 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// checkVersionRefusal returns an error unless executable fails with arguments, and names a version.
-func checkVersionRefusal(t *testing.T, executable string, arguments ...string) error {
-	command := exec.CommandContext(harness.NewContext(t), executable, arguments...)
-	output, err := command.CombinedOutput()
-	if err != nil && (strings.Contains(string(output), "unsupported_version") || strings.Contains(string(output), "format version")) {
-		return nil
+// requireRefusal fails the test unless executable fails with arguments, and prints expected.
+func requireRefusal(t *testing.T, expected, executable string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(harness.NewContext(t), executable, arguments...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), expected) {
+		t.Errorf("%s returned error %v, expected a refusal with %q: %s", arguments[0], err, expected, output)
 	}
-	return fmt.Errorf("%s exits with %d, and names no version: %s", arguments[0], command.ProcessState.ExitCode(), output)
 }
 
 func TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore(t *testing.T) {
@@ -41,11 +40,13 @@ func TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore(t *testing.T) {
 	process.Stop()
 
 	harness.Run(t, "", "fsck", "--config", configPath).RequireExitCode(t, 0)
-	testutil.RequireNoError(t, checkVersionRefusal(t, executable, "fsck", "--config", configPath))
+	requireRefusal(t, "format version", executable, "fsck", "--config", configPath)
 
 	restore := []string{"restore", "--from-store", testutil.Must(node.LoadConfig(configPath)).ObjectStore, "--config", configPath}
-	testutil.RequireNoError(t, process.Wipe())
-	testutil.ExpectFailure(t, "restore exits with 0,", checkVersionRefusal(t, executable, restore...))
+	for _, earlier := range []string{executable, buildRelease(t, latestRelease)} {
+		testutil.RequireNoError(t, process.Wipe())
+		requireRefusal(t, "needs-feature-level-4", earlier, restore...)
+	}
 	testutil.RequireNoError(t, process.Wipe())
 	if result := harness.Run(t, "", restore...).RequireExitCode(t, 0); !strings.Contains(result.Stdout, "nl/ams") {
 		t.Errorf("this version's restore omits nl/ams: %s", result)

@@ -114,7 +114,7 @@ func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
 
 func (d directory) writeObjectFile(name string, content io.Reader, moveFile func(source, target string) error) error {
 	// Only Claim creates the store. It may have been unmounted since the caller's CheckCountry.
-	if _, err := os.Stat(d.path); err != nil && !strings.HasPrefix(name, countryPrefix) {
+	if _, err := os.Stat(d.path); err != nil && !isCountryMarker(name) {
 		return err
 	}
 	path := d.getPath(name)

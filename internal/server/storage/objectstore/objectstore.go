@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -125,7 +126,17 @@ func DeriveCountryURL(address, country string) string {
 	return joined
 }
 
-const countryPrefix = "country/"
+const (
+	countryPrefix = "country/"
+	// levelMarker precedes an owner at entry.FeatureLevelProvedFacts. Earlier releases would take the genesis of its
+	// ports for damage. They refuse a store that has any marker under countryPrefix besides their country's.
+	levelMarker = countryPrefix + "needs-feature-level-4"
+)
+
+// isCountryMarker reports whether name is that of an object which Claim creates.
+func isCountryMarker(name string) bool {
+	return strings.HasPrefix(name, countryPrefix) && name != levelMarker
+}
 
 // ErrUnclaimed means that a bucket has no marker of a country.
 var ErrUnclaimed = errors.New("it has no marker of a country")
@@ -141,6 +152,7 @@ func CheckCountry(ctx context.Context, bucket Bucket, country string) error {
 
 func checkMarkers(ctx context.Context, bucket Bucket, country string) error {
 	markers, err := bucket.List(ctx, countryPrefix)
+	markers = slices.DeleteFunc(markers, func(marker Object) bool { return !isCountryMarker(marker.Name) })
 	for _, marker := range markers {
 		if marker.Name != countryPrefix+country {
 			return fmt.Errorf("it holds the marker %q, and this node is in country %s; give each country its own store", marker.Name, country)

@@ -130,6 +130,9 @@ func (o Ownership) ShowsLossOf(previous Ownership) bool {
 // TransferTo records owner as the successor of o, unless another has succeeded it. It returns the resulting ownership.
 func (o Ownership) TransferTo(ctx context.Context, bucket Bucket, owner Owner) (Ownership, error) {
 	content, err := json.Marshal(ownerRecord{Owner: owner, Nonce: rand.Text()})
+	if err == nil && owner.FeatureLevel >= entry.FeatureLevelProvedFacts {
+		err = bucket.PutMarker(ctx, levelMarker, nil)
+	}
 	if err == nil {
 		err = bucket.Create(ctx, getOwnerName(o.scope, o.sequence+1), appendChecksum(bytes.TrimSuffix(content, []byte("}"))))
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -53,5 +55,22 @@ func TestNoFlippedBitOfAnOwnerRecordNamesAnotherOwner(t *testing.T) {
 		if err := testutil.Must(ReadOwnership(t.Context(), bucket, "scope")).RequireOwner(owner); err != nil && !errors.Is(err, ErrOwnerDamaged) {
 			t.Fatalf("the record %s gives %v, expected ErrOwnerDamaged", flipped, err)
 		}
+	}
+}
+
+func TestLevelMarkerNeitherClaimsNorCreatesAStore(t *testing.T) {
+	ctx, path := t.Context(), filepath.Join(t.TempDir(), "store")
+	bucket, owner := testutil.Must(Open("file://"+path)), Owner{FeatureLevel: entry.FeatureLevelProvedFacts}
+	if _, err := (Ownership{scope: "registry"}).TransferTo(ctx, bucket, owner); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("a transfer in an unmounted store returned %v", err)
+	}
+	testutil.RequireNoError(t, Claim(ctx, bucket, "nl"))
+	testutil.Must(Ownership{scope: "registry"}.TransferTo(ctx, bucket, owner))
+	if markers := testutil.Must(bucket.List(ctx, countryPrefix)); len(markers) != 2 {
+		t.Fatalf("the store has the markers %v, expected the country's and the level's", markers)
+	}
+	testutil.RequireNoError(t, errors.Join(CheckCountry(ctx, bucket, "nl"), bucket.Delete(ctx, countryPrefix+"nl")))
+	if err := CheckCountry(ctx, bucket, "nl"); !errors.Is(err, ErrUnclaimed) {
+		t.Errorf("the check of a store with only the level's marker returned %v", err)
 	}
 }
