@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,13 +120,16 @@ func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
 		entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("b"))})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, client.SaveProposal(path, &client.Proposal{Entries: proposed}))
-	for _, signer := range f.Country.RootSigners[:2] {
+	// An entry without a signature is not sent. A lower threshold would validate a delayed copy with one.
+	for index, expected := range []client.Outcome{client.Refused, client.Unknown} {
 		proposal, err := client.LoadProposal(path)
 		testutil.RequireNoError(t, err)
 		results := f.client.SubmitProposal(t.Context(), proposal)
-		testutil.RequireCode(t, results[0].Err, entry.CodeThresholdNotMet)
-		requireEqual(t, "outcome of the second entry", results[1].Outcome, client.Refused)
-		proposal.Sign(signer)
+		for _, result := range results {
+			requireEqual(t, "outcome", result.Outcome, expected)
+			requireEqual(t, "the error names the threshold", strings.Contains(result.Err.Error(), string(entry.CodeThresholdNotMet)), true)
+		}
+		proposal.Sign(f.Country.RootSigners[index])
 		testutil.RequireNoError(t, client.SaveProposal(path, proposal))
 	}
 	proposal, err := client.LoadProposal(path)

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-
-	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// SubmitCheckedProposal checks the tombstones of proposal for holds as PlanErasureRequest does, and then calls submit, such as
-// SubmitProposal. It repeats both if a key gets an event between them. It returns the results of the last call, if any,
+// SubmitCheckedProposal checks the tombstones of proposal for holds as PlanErasureRequest does, and then calls submit, which
+// must pass proposal to SubmitProposal. It repeats both if a key gets an event between them. It returns the results of the last call, if any,
 // and the error of the last check or a TombstoneResult.CheckErr.
 func (c *Client) SubmitCheckedProposal(ctx context.Context, proposal *Proposal, removable RemovableHolds, submit func() []Result) (results []Result, checkErr error) {
 	if err := removable.ValidateTypes(); err != nil {
@@ -39,7 +37,7 @@ func (c *Client) SubmitCheckedProposal(ctx context.Context, proposal *Proposal, 
 			}
 			return result.Outcome == Saved
 		})
-		if !slices.ContainsFunc(results, func(result Result) bool { return entry.GetCode(result.Err) == entry.CodeUnsafeChange }) {
+		if !proposal.hasFailedCondition {
 			break
 		}
 	}

@@ -61,8 +61,8 @@ func (p *erasurePacer) waitToSend(ctx context.Context, content *entry.Entry) {
 	}
 }
 
-// submitPaced is submitEncoded at the rate of an erasurePacer, with the conditions of tombstones.
-func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry, mayHaveCopies bool) (results []Result) {
+// submitPaced is Submit at the rate of an erasurePacer, with the conditions of tombstones.
+func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry) (results []Result, hasFailedCondition bool) {
 	signed := make([]signedEntry, len(entries))
 	for index, content := range entries {
 		signed[index].data = content.Encode()
@@ -72,7 +72,10 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 		signed[index].condition = addHoldKeys(signed[index].condition, content)
 	}
 	submitPart := func(part []signedEntry) []Result {
-		return c.submitEntries(ctx, shard, part, slices.Repeat([]bool{mayHaveCopies}, len(part)))
+		request := submission{client: c, shard: shard, entries: part, isAmbiguous: slices.Repeat([]bool{true}, len(part))}
+		partResults := request.submitAll(ctx)
+		hasFailedCondition = hasFailedCondition || request.refusal != nil && request.refusal.Code == entry.CodeUnsafeChange
+		return partResults
 	}
 	var pacer erasurePacer
 	for index := 0; index < len(entries)-1 && entries[index].Tombstone != nil; index++ {
@@ -82,5 +85,6 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 		}
 		pacer.addResult(results[index])
 	}
-	return append(results, submitPart(signed[len(results):])...)
+	results = append(results, submitPart(signed[len(results):])...)
+	return results, hasFailedCondition
 }

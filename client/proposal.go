@@ -16,8 +16,9 @@ type Proposal struct {
 	Entries []ProposedEntry
 	// Scope is what the entries are meant to cover. It is not signed, and SubmitProposal does not check it.
 	Scope ProposalScope
-	// IsUnsettled reports that a delayed copy of an entry may still be saved. SubmitProposal maintains it.
-	IsUnsettled bool
+
+	// hasFailedCondition reports that a shard has answered the latest SubmitProposal with entry.CodeUnsafeChange.
+	hasFailedCondition bool
 }
 
 // ProposalScope lets 'chainlog submit' check for the shards and grants that were added while the root keys signed.
@@ -44,9 +45,10 @@ type proposalFile struct {
 	fileHeader
 	Entries []proposalFileEntry `json:"entries"`
 	// Geneses holds the genesis of each shard ID.
-	Geneses     map[entry.Hash][]byte `json:"geneses,omitempty"`
-	Scope       ProposalScope         `json:"scope,omitzero"`
-	IsUnsettled bool                  `json:"unsettled,omitempty"`
+	Geneses map[entry.Hash][]byte `json:"geneses,omitempty"`
+	Scope   ProposalScope         `json:"scope,omitzero"`
+	// IsUnsettled is set in some files of earlier releases, and is ignored.
+	IsUnsettled bool `json:"unsettled,omitempty"`
 }
 
 type proposalFileEntry struct {
@@ -94,7 +96,7 @@ func (p *Proposal) Sign(signer *entry.Signer) {
 
 // SaveProposal atomically replaces the file at path.
 func SaveProposal(path string, proposal *Proposal) error {
-	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}, Scope: proposal.Scope, IsUnsettled: proposal.IsUnsettled}
+	file := proposalFile{fileHeader: fileHeader{fileVersion}, Geneses: map[entry.Hash][]byte{}, Scope: proposal.Scope}
 	for _, proposed := range proposal.Entries {
 		if len(proposed.Genesis) > 0 {
 			file.Geneses[proposed.ShardID] = proposed.Genesis
@@ -113,7 +115,7 @@ func LoadProposal(path string) (*Proposal, error) {
 	if err := readJSONFile("proposal", path, &file); err != nil {
 		return nil, err
 	}
-	proposal := Proposal{Scope: file.Scope, IsUnsettled: file.IsUnsettled}
+	proposal := Proposal{Scope: file.Scope}
 	for i, saved := range file.Entries {
 		decoded, err := entry.Decode(saved.Entry)
 		if err != nil {
@@ -141,8 +143,8 @@ func isGenesisOf(genesis []byte, name entry.ShardName, shardID entry.Hash) bool 
 }
 
 // SubmitProposal submits each shard's entries in order, and returns one result for each entry.
-// Submitting again is safe, and finishes what an earlier call left undone. The results are those of Submit
-// if the proposal IsUnsettled, and otherwise those of SubmitNew.
+// Submitting again is safe, and finishes what an earlier call left undone. The results are those of Submit,
+// since any holder of a copy may have sent the entries.
 func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Result {
 	results := make([]Result, len(proposal.Entries))
 	indexes := map[entry.ShardName][]int{}
@@ -153,17 +155,21 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 			indexes[proposed.Shard] = append(indexes[proposed.Shard], i)
 		}
 	}
-	MapShards(slices.Collect(maps.Keys(indexes)), func(shard entry.ShardName) struct{} {
+	failedConditions := MapShards(slices.Collect(maps.Keys(indexes)), func(shard entry.ShardName) bool {
 		var entries []*entry.Entry
 		for _, index := range indexes[shard] {
 			entries = append(entries, &proposal.Entries[index].Entry)
 		}
-		for i, result := range c.submitPaced(ctx, shard, entries, proposal.IsUnsettled) {
+		shardResults, hasFailedCondition := c.submitPaced(ctx, shard, entries)
+		for i, result := range shardResults {
+			if i > 0 && result.Outcome == Unknown && results[indexes[shard][i-1]].Outcome == Refused && continuesSession(entries[i-1].Encode(), entries[i].Encode()) {
+				result = newFailedResult(entry.Errorf(entry.CodeSequenceGap, "entry %d was refused before this one", indexes[shard][i-1]), false)
+			}
 			results[indexes[shard][i]] = result
 		}
-		return struct{}{}
+		return hasFailedCondition
 	})
-	proposal.IsUnsettled = slices.ContainsFunc(results, func(result Result) bool { return result.Outcome == Unknown })
+	proposal.hasFailedCondition = slices.Contains(failedConditions, true)
 	revocations := map[entry.Hash]*entry.Entry{}
 	for _, proposed := range proposal.Entries {
 		if proposed.Entry.RevokeKey != nil && !hasFailure(results) {
@@ -174,6 +180,11 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 		c.forwardRevocation(ctx, signed)
 	}
 	return results
+}
+
+// SubmitProposalFile is SubmitProposal, and ignores the path.
+func (c *Client) SubmitProposalFile(ctx context.Context, _ string, proposal *Proposal) []Result {
+	return c.SubmitProposal(ctx, proposal)
 }
 
 // IsSequenceUsed reports whether the shard has an entry with the sequence number of proposed, so that

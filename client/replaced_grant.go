@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -71,17 +72,24 @@ func (c *Client) isGrantUnpinned(ctx context.Context, shard, forPort entry.Shard
 	return err == nil && areUnpinned[0], err
 }
 
-// needsPinCheck reports whether the session's first entry is the next to be sent, on a connection that may follow a recovery.
-// The caller holds the mutex.
+// needsPinCheck reports whether the session's first entry is the next to be sent, and a recovery may lie between it and the
+// last check: the entry or the connection is newer than that. The caller holds the mutex.
 func (s *sender) needsPinCheck() bool {
 	p := &s.pipeline
-	return len(s.client.cluster.pins) > 0 && s.options.Grant == 0 && s.connection != s.checkedConnection &&
-		p.session != nil && p.firstSequence == p.session.firstSequence && p.sendIndex == 0
+	if len(s.client.cluster.pins) == 0 || s.options.Grant != 0 || p.session == nil || p.firstSequence != p.session.firstSequence || p.sendIndex != 0 {
+		return false
+	}
+	unsent := p.numbered
+	if len(unsent) == 0 {
+		unsent = p.waiting
+	}
+	return s.connection != s.checkedConnection || len(unsent) > 0 && unsent[0].queueTime.After(s.checkTime)
 }
 
 // checkPinsAndUnlock ends the session if isGrantUnpinned.
 func (s *sender) checkPinsAndUnlock() error {
 	connection, first := s.connection, s.pipeline.session.addHeader(entry.Entry{}, s.pipeline.firstSequence)
+	checkTime := time.Now()
 	s.mutex.Unlock()
 	isUnpinned, err := s.client.isGrantUnpinned(s.ctx, s.getTarget().name, s.getForPort(), &first)
 	if err != nil {
@@ -89,7 +97,7 @@ func (s *sender) checkPinsAndUnlock() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.checkedConnection = connection; isUnpinned {
+	if s.checkedConnection, s.checkTime = connection, checkTime; isUnpinned {
 		s.pipeline.endSession(entry.AsError(newReplacedGrantResult(first.Grant).Err))
 		s.state, s.idleSessions = nil, nil
 	}

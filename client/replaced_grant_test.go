@@ -95,11 +95,7 @@ func TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) 
 	defer writer.Close()
 	testutil.RequireNoError(t, writer.Connect(t.Context()))
 	f.restoreWithUnpinnedGrant()
-	var err error
-	if subject := f.Log.GetVerdict(testutil.Must(writer.Append(t.Context(), newEvent("p"))).Position).Subject; subject != "scanner" {
-		err = fmt.Errorf("the entry has the subject %s", subject)
-	}
-	testutil.ExpectFailure(t, "the entry has the subject unpinned", err)
+	requireEqual(t, "subject", f.Log.GetVerdict(testutil.Must(writer.Append(t.Context(), newEvent("p"))).Position).Subject, "scanner")
 }
 
 func TestOutboxDoesNotUseAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {

@@ -37,8 +37,9 @@ type sender struct {
 	// stateRequestTime precedes the request for state, and verdictTime follows the latest verdict in endedGrants.
 	// Neither of them refuses an entry that was queued later, since a new grant may precede that entry.
 	stateRequestTime, verdictTime time.Time
-	// checkedConnection is the latest one for which the key's grants were fetched.
+	// checkedConnection is the latest one for which the key's grants were fetched, in a request that followed checkTime.
 	checkedConnection *appendConnection
+	checkTime         time.Time
 	// previousGrant is the grant of the latest session.
 	previousGrant uint64
 	// idleSessions holds, by grant, the sessions that ended only because an entry needed another grant.
@@ -315,7 +316,7 @@ func (s *sender) refreshState(content entry.Entry, targets []uint64) error {
 		return nil
 	})
 	if err == nil {
-		s.state, s.stateRequestTime, s.checkedConnection = connection.state, requestTime, connection
+		s.state, s.stateRequestTime, s.checkedConnection, s.checkTime = connection.state, requestTime, connection, requestTime
 	}
 	return err
 }

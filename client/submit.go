@@ -91,11 +91,7 @@ func (c *Client) submitEncoded(ctx context.Context, shard entry.ShardName, entri
 	for i, data := range entries {
 		signed[i].data = data
 	}
-	return c.submitEntries(ctx, shard, signed, slices.Repeat([]bool{mayHaveCopies}, len(entries)))
-}
-
-func (c *Client) submitEntries(ctx context.Context, shard entry.ShardName, entries []signedEntry, isAmbiguous []bool) []Result {
-	return (&submission{client: c, shard: shard, entries: entries, isAmbiguous: isAmbiguous}).submitAll(ctx)
+	return (&submission{client: c, shard: shard, entries: signed, isAmbiguous: slices.Repeat([]bool{mayHaveCopies}, len(entries))}).submitAll(ctx)
 }
 
 // submitAll is Submit. With keepProofs, which an Outbox sets, it sets Result.Proof, and a failure covers only the attempts of this call:

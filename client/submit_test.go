@@ -88,25 +88,18 @@ func TestSubmittedEntryWithADelayedCopyIsNotRefusedForARotatedKey(t *testing.T) 
 	}
 }
 
-func TestProposalFileRecordsAnUnansweredAttempt(t *testing.T) {
+func TestProposalIsRefusedAfterAFinalVerdict(t *testing.T) {
 	f := newFixture(t, 1)
-	path := filepath.Join(t.TempDir(), "proposal.json")
-	proposal := client.Proposal{Entries: testutil.Must(f.client.Prepare(t.Context(), shard, entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}))}
+	grant := entry.Entry{Kind: entry.KindGrant, NewGrant: new(newGrant("a"))}
+	proposal := client.Proposal{Entries: testutil.Must(f.client.Prepare(t.Context(), shard, grant, grant, grant))}
 	proposal.Sign(f.Country.RootSigners[0])
-	testutil.RequireNoError(t, client.SaveProposal(path, &proposal))
-	var attemptCount atomic.Int32
-	f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
-		if !testutil.Must(client.LoadProposal(path)).IsUnsettled {
-			t.Error("a kill during this attempt would leave no record of it in the file")
+	for code, expected := range map[entry.Code]client.Outcome{entry.CodeSequenceConflict: client.Refused, entry.CodeLimitExceeded: client.Unknown} {
+		f.interceptAppends(func(*entry.Entry, []byte, appendHandler) *api.AppendResult {
+			return fakecluster.NewRefusal(&entry.Error{Code: code})
+		})
+		for _, result := range f.client.SubmitProposal(t.Context(), &proposal) {
+			requireEqual(t, "outcome after "+string(code), result.Outcome, expected)
 		}
-		if attemptCount.Add(1) == 3 {
-			return newUnknownResult()
-		}
-		return fakecluster.NewRefusal(&entry.Error{Code: entry.CodeLimitExceeded})
-	})
-	for _, expected := range []client.Outcome{client.Refused, client.Refused, client.Unknown, client.Unknown} {
-		results := f.NewClient(f.scanner.Signers[0]).SubmitProposalFile(t.Context(), path, testutil.Must(client.LoadProposal(path)))
-		requireEqual(t, "outcome", results[0].Outcome, expected)
 	}
 }
 
@@ -127,9 +120,5 @@ func TestCopyOfAProposalFileIsNotRefusedWhileItsOriginalCanBeSaved(t *testing.T)
 		return f.NewClient(f.scanner.Signers[0]).SubmitProposalFile(t.Context(), path, testutil.Must(client.LoadProposal(path)))[0].Outcome
 	}
 	requireEqual(t, "outcome of the original", submitFile(originalPath), client.Unknown)
-	var err error
-	if submitFile(copyPath) == client.Refused {
-		err = errors.New("the copy is refused")
-	}
-	testutil.ExpectFailure(t, "the copy is refused", err)
+	requireEqual(t, "outcome of the copy", submitFile(copyPath), client.Unknown)
 }

@@ -32,7 +32,7 @@ of 'chainlog erase' again.`,
 				return err
 			}
 			results, checkErr := logClient.SubmitCheckedProposal(command.Context(), proposal, removableHolds, func() []client.Result {
-				return logClient.SubmitProposalFile(command.Context(), arguments[0], proposal)
+				return logClient.SubmitProposal(command.Context(), proposal)
 			})
 			var tally resultTally
 			var tombstones []client.Result

@@ -12,4 +12,6 @@
 
 **Cost.** One query after each denial, and the pin check.
 
-**Open.** A Writer checks its pins on each new connection, and a restore restarts the nodes. If a connection outlived one, nothing would prompt the check. `TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition` is the expected failure, with a fake cluster.
+**A connection that outlives the restore.** At first a Writer checked its pins only once on each connection, so one that had connected and stayed idle signed under the other grant.
+The check now also has to be later than the call that queued the session's first entry. Later entries continue the session, which no other grant has.
+`TestWriterDoesNotSignUnderAnUnpinnedGrantAtItsGrantsPosition` was the expected failure. A Writer with pins pays one round trip to a majority for its first entry after `Connect`, and for each turn on a shared stream.

@@ -16,8 +16,8 @@ Two cases were open: [another process submits the same bytes](../submit-refused-
 | The holder of the bytes records whether they were sent | Chosen with it: `SubmitNew`, and `unsettled` in a proposal's file, which `submit` sets before it sends. |
 | Refuse a rotation to a former key | Chosen for the Writer. Every replica checks it when it applies the entry, against the keys that revocations track anyway, so it changes no verdict. |
 
-A copy of a proposal's file that was made before its first submission does not know of that attempt. Submitting it is a second
-submission of the same bytes, which the guarantee has always excluded.
+A copy of a proposal's file that was made before its first submission did not know of that attempt, so
+[every proposal now counts as sent](../bugs/copy-of-a-proposal-reported-refused.md), and `unsettled` is gone.
 
 ## Tests
 

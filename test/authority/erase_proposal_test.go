@@ -37,8 +37,11 @@ func TestSubmitChecksAgainAfterAnEventBetweenItsCheckAndItsTombstone(t *testing.
 		})
 	}
 	results, err := submitAfter("held", "customs_hold.vet")
-	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); results[0].Outcome != client.Refused {
-		t.Errorf("the tombstone of the held key is %s, expected refused", results[0].Outcome)
+	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); results[0].Outcome != client.Unknown {
+		t.Errorf("the tombstone of the held key is %s, expected unknown, since a copy may lack the condition", results[0].Outcome)
+	}
+	if history := f.MustRun("", "history", "nl/rtm", "held").Stdout; !strings.Contains(history, "customs_hold.vet") || strings.Contains(history, "erased") {
+		t.Errorf("the history is %q, expected the hold and no erased event", history)
 	}
 	testutil.RequireNoError(t, testutil.Must(submitAfter("moved", "gate_out"))[0].Err)
 }

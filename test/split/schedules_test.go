@@ -239,7 +239,9 @@ func TestPortInheritsRootKeysThatRotatedAfterItsGenesis(t *testing.T) {
 	f.runAsRoots(oldRoots, "rotate", "nl", "--root-keys", newKey, "--threshold", "1").RequireExitCode(t, 0)
 	f.MustRun("", "shard", "create", "NLAMS")
 	grant := []string{"grant", "nl/ams", "--public-key", entry.GenerateSigner().GetPublicKey().String(), "--subject", "auditor", "--allow", "read"}
-	f.runAsRoots(oldRoots, grant...).RequireExitCode(t, 3)
+	if result := f.runAsRoots(oldRoots, grant...); result.ExitCode != 4 || !strings.Contains(result.Stderr, "wrong_key") {
+		t.Fatalf("the former root keys got exit code %d and %q, expected 4 and wrong_key", result.ExitCode, result.Stderr)
+	}
 	f.runAsRoots([]string{"new-root"}, grant...).RequireExitCode(t, 0)
 }
 
