@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 // ErasureRequest is an erasure of whole keys or of single events.
@@ -29,7 +30,7 @@ type ErasureRequest struct {
 // request would leave events of its keys in a port's predecessor, or would change a hold that it does not name.
 func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]ErasurePlan, error) {
 	events, err := groupEvents(r.Events, r.Shards)
-	if err := cmp.Or(err, r.RemovableHolds.ValidateTypes()); err != nil {
+	if err := cmp.Or(err, r.RemovableHolds.ValidateTypes(), r.checkKeys()); err != nil {
 		return nil, err
 	}
 	covered, err := c.AddPredecessors(ctx, r.Shards)
@@ -72,6 +73,27 @@ func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]Er
 	check := c.newHoldCheck(r.Shards, r.RemovableHolds)
 	check.checksAgain = true
 	return plans, addHolds(ctx, check, plans)
+}
+
+// checkKeys fails if a key would erase another object's events. It accepts such a spelling beside one that names that object.
+func (r *ErasureRequest) checkKeys() error {
+	var isNamed map[string]bool
+	for _, key := range r.Keys {
+		err := epcis.CheckQueryKey(key)
+		if err == nil {
+			continue
+		}
+		if isNamed == nil {
+			isNamed = map[string]bool{}
+			for index, link := range normalizeKeys(r.Keys) {
+				isNamed[link] = isNamed[link] || epcis.CheckQueryKey(r.Keys[index]) == nil
+			}
+		}
+		if !isNamed[epcis.NormalizeIdentifier(key)] {
+			return err
+		}
+	}
+	return nil
 }
 
 // AppendErasure appends the tombstones of a result of PlanErasureRequest, as AppendTombstones does. Where no condition

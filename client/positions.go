@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -47,6 +48,7 @@ func (c *Client) resolveQuery(ctx context.Context, shard entry.ShardName, query 
 	scope := proof.PositionList{ShardID: shardID, TreeSize: query.To, Selector: proof.Selector{Kind: query.Kind}, FirstPosition: max(query.From, 1)}
 	switch canonical := epcis.NormalizeKey(query.Key); {
 	case !query.ExactSpelling && !bytes.Equal(canonical, query.Key):
+		err = cmp.Or(err, epcis.CheckQueryKey(string(query.Key)))
 		scope.Selector = proof.NewKeySetSelector([]entry.KeyHash{entry.HashKey(shardID, query.Key), entry.HashKey(shardID, canonical)})
 	case len(query.Key) > 0:
 		scope.Selector = proof.Selector{KeyHash: entry.HashKey(shardID, query.Key)}

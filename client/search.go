@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
 
@@ -16,6 +17,7 @@ const maxSearchRequests = 8
 // Query selects records by key or by kind.
 type Query struct {
 	// Key selects the entries with an event of this key or of its canonical spelling, and the tombstones that name either.
+	// Without ExactSpelling, it must pass epcis.CheckQueryKey.
 	Key []byte
 	// ExactSpelling omits the canonical spelling of Key.
 	ExactSpelling bool
@@ -121,6 +123,9 @@ func splitPositions(positions []uint64, partLength, maxCount int) (parts [][]uin
 
 // GetHistory returns all records that FindRecords yields for the results of epcis.ListSpellings of key.
 func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []byte) ([]Record, error) {
+	if err := epcis.CheckQueryKey(string(key)); err != nil {
+		return nil, err
+	}
 	query := Query{Key: key}
 	if spellings := listSpellings(key); len(spellings) > 1 {
 		query = Query{Keys: spellings}

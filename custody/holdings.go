@@ -39,6 +39,9 @@ func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, part
 // since the last call, which needs a majority of the replicas. If ctx ends meanwhile, the error is
 // [ErrIndexIncomplete]. It covers the same shards as [GetShipment].
 func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
+	if err := epcis.CheckQueryKey(party); err != nil {
+		return Holdings{}, err
+	}
 	reader, err := newViewReader(ctx, v, shard, "", minPosition)
 	if err != nil {
 		return Holdings{}, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 const (
@@ -217,6 +218,9 @@ func (r *Reader) loadKeyErasures(ctx context.Context, merger *Merger) (hasErasur
 
 // GetShipment returns the custody of key, or nil if no shard has its row.
 func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipment, _ error) {
+	if err := epcis.CheckQueryKey(key); err != nil {
+		return nil, err
+	}
 	merger, err := r.loadAncestry(ctx, key)
 	if err != nil {
 		return nil, err
@@ -248,6 +252,9 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 
 // ListHoldings returns the keys after afterKey that party holds. A maxCount of 0 selects all.
 func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCount int) (Holdings, error) {
+	if err := epcis.CheckQueryKey(party); err != nil {
+		return Holdings{}, err
+	}
 	r.unpinPositions()
 	if len(r.Queries) == 1 {
 		if holdings, hasLaterPage, err := r.listShardKeys(ctx, &r.Queries[0], PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount}); !hasLaterPage {

@@ -53,6 +53,14 @@ func CheckKey(key []byte) error {
 	return nil
 }
 
+// CheckQueryKey is CheckKey for the key or party of a query or an erasure, which would cover another object. It fails with entry.CodeInvalidArgument.
+func CheckQueryKey(key string) error {
+	if err := CheckKey([]byte(key)); err != nil {
+		return entry.Errorf(entry.CodeInvalidArgument, "%v. Events that an earlier release took under this link count for %.200q", err, NormalizeIdentifier(key))
+	}
+	return nil
+}
+
 // members maps the names of a JSON object to its values. The last of equal names counts, and null is absent.
 type members map[string]gjson.Result
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
@@ -108,6 +109,8 @@ func (app *application) buildAuditOptions(flags auditFlags, flagSet *pflag.FlagS
 	if flagSet.Changed("key") {
 		if flags.key == "" {
 			return audit.Options{}, newUsageError("--key is empty")
+		} else if err := epcis.CheckQueryKey(flags.key); err != nil {
+			return audit.Options{}, err
 		}
 		options.Filter.Keys = listKeySpellings(flags.key)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
@@ -227,6 +228,10 @@ func addErasureReference(r *client.ErasureRequest, reference jsonlines.Reference
 	case reference.Key == "" || len(reference.Key) > entry.MaxKeyBytes:
 		return entry.Errorf(entry.CodeInvalidArgument, "the key has %d bytes; expected 1 to %d", len(reference.Key), entry.MaxKeyBytes)
 	default:
+		// The views' other spellings of such a key would pass the check of PlanErasureRequest.
+		if err := epcis.CheckQueryKey(reference.Key); err != nil {
+			return err
+		}
 		r.Keys = append(r.Keys, reference.Key)
 	}
 	if len(r.Keys) > 0 && len(r.Events) > 0 {

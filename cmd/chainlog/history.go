@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 func newHistoryCommand(app *application) *cobra.Command {
@@ -27,6 +28,8 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			ctx, key := command.Context(), arguments[1]
 			if key == "" {
 				return newUsageError("the key is empty")
+			} else if err := epcis.CheckQueryKey(key); err != nil {
+				return err
 			}
 			named, covered, err := app.resolveReadShards(command, arguments[0])
 			if err != nil {

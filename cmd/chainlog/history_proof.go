@@ -16,6 +16,9 @@ import (
 )
 
 func (app *application) writeHistoryProof(ctx context.Context, shardText string, flags proveFlags) error {
+	if err := epcis.CheckQueryKey(flags.key); err != nil {
+		return err
+	}
 	source, err := app.openClusterSource(ctx, shardText, flags.trust, 0)
 	if err != nil {
 		return err

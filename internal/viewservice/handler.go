@@ -46,6 +46,36 @@ func NewHandler(logClient *client.Client, v *view.View) http.Handler {
 
 // serveQuery authorizes the caller and calls read with a context that ends after the query's wait.
 func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
+	return serveAtPosition(ctx, h, query, func(context.Context, entry.ShardName) (uint64, error) { return query.GetMinPosition(), nil }, read)
+}
+
+// serveCoveredQuery is serveQuery for an answer that also covers the shard's predecessor. key is that of custody.AssignMinPosition.
+func serveCoveredQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, key string, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
+	return serveAtPosition(ctx, h, query, func(ctx context.Context, shard entry.ShardName) (uint64, error) {
+		return h.findPortPosition(ctx, shard, key, query.GetMinPosition())
+	}, read)
+}
+
+// findPortPosition returns the part of minPosition that shard must reach. Only a caller that may read shard causes a request to the replicas.
+func (h handler) findPortPosition(ctx context.Context, shard entry.ShardName, key string, minPosition uint64) (uint64, error) {
+	// The wait for minPosition, or the check after it, reports these failures.
+	row, err := h.view.Get(ctx, shard, nil, 0)
+	if mayLowerPosition := err == nil && row.Position < minPosition && h.authorizePeer(ctx, shard, transport.GetPeer(ctx)) == nil; !mayLowerPosition {
+		return minPosition, nil
+	}
+	shards, err := custody.ListCoveredShards(ctx, h.view, shard)
+	if err != nil || len(shards) == 1 {
+		return minPosition, err
+	}
+	queries := []custody.Query{{Shard: shard, MinPosition: minPosition}, {Shard: shards[1], MinPosition: minPosition}}
+	err = custody.AssignMinPosition(ctx, h.client, queries, 1, key)
+	return queries[0].MinPosition, err
+}
+
+// serveAtPosition is serveQuery, which waits for the result of findPosition.
+func serveAtPosition[Response any](ctx context.Context, h handler, query *api.ViewQuery, findPosition func(context.Context, entry.ShardName) (uint64, error),
+	read func(context.Context, entry.ShardName) (*Response, error),
+) (*connect.Response[Response], error) {
 	shard, err := entry.ParseShardName(query.GetShard())
 	if err != nil {
 		return nil, err
@@ -56,9 +86,13 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 	}
 	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(min(time.Duration(query.GetWaitMs())*time.Millisecond, maxWait), view.DefaultReadTimeout))
 	defer cancel()
+	position, err := findPosition(waitContext, shard)
+	if err != nil {
+		return nil, err
+	}
 	// The first check follows the wait, so that a caller can wait for its own grant.
 	// The second follows the read, so that no answer reflects an entry after a revocation.
-	if _, err := h.view.Get(waitContext, shard, nil, query.GetMinPosition()); err != nil {
+	if _, err := h.view.Get(waitContext, shard, nil, position); err != nil {
 		return nil, err
 	}
 	if err := h.authorizePeer(ctx, shard, peer); err != nil {
@@ -119,7 +153,7 @@ func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer 
 }
 
 func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error) {
-	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.GetShipmentResponse, error) {
+	return serveCoveredQuery(ctx, h, request.Msg.Query, request.Msg.Key, func(ctx context.Context, shard entry.ShardName) (*api.GetShipmentResponse, error) {
 		var shipment *custody.Shipment
 		response := &api.GetShipmentResponse{}
 		err := h.readCoveredShards(ctx, shard, func() (err error) {
@@ -167,7 +201,7 @@ func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.
 	if limit > MaxHoldingsLimit {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "limit is %d, the maximum is %d", limit, MaxHoldingsLimit)
 	}
-	return serveQuery(ctx, h, request.Msg.Query, func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
+	read := func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
 		holdings, err := h.listKeys(ctx, shard, request.Msg, limit)
 		if errors.Is(err, custody.ErrIndexIncomplete) {
 			return &api.ListHoldingsResponse{Position: request.Msg.Query.MinPosition, Truncated: true, NextPage: request.Msg.Page}, nil
@@ -190,7 +224,11 @@ func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.
 			}
 		}
 		return response, err
-	})
+	}
+	if request.Msg.ListsCandidates {
+		return serveQuery(ctx, h, request.Msg.Query, read)
+	}
+	return serveCoveredQuery(ctx, h, request.Msg.Query, "", read)
 }
 
 func (h handler) GetDigest(ctx context.Context, request *connect.Request[api.GetDigestRequest]) (*connect.Response[api.GetDigestResponse], error) {

@@ -88,7 +88,8 @@ function hasMisplacedQualifier(link: string, names: string): boolean {
   return new RegExp(`^[^?#]*(?:${beforeKey}|${inQuery})`).test(link);
 }
 
-function findKeyProblem(key: string): string | undefined {
+/** Describes a Digital Link that would name another object once it is normalized. */
+export function findKeyProblem(key: string): string | undefined {
   if (!/^https?:/i.test(key)) return undefined;
   const canonical = normalizeKey(Buffer.from(key)).toString();
   if (canonical === key) return undefined;

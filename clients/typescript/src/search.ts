@@ -3,6 +3,7 @@ import { checkErasureClaims, createStubError, getErasureClaims } from "./erasure
 import { ensure } from "./errors.js";
 import type { Head } from "./head.js";
 import { listSpellings } from "./identifier.js";
+import { findKeyProblem } from "./payload.js";
 import { checkListBounds, computeListDigest, KIND_NUMBERS, matchesSelector, type PositionList } from "./positions.js";
 import { verifyRecord } from "./proof.js";
 import { computeKeyHash, type DecodedRecord, type HashedRecord, hasValidSignatures } from "./record.js";
@@ -30,6 +31,8 @@ export class Search {
 
   /** Yields every accepted match up to a confirmed head, in order of position. */
   async *findRecords(query: Query): AsyncGenerator<DecodedRecord, void> {
+    const problem = "kind" in query ? undefined : findKeyProblem(Buffer.from(query.key).toString());
+    ensure(problem === undefined, "invalid_argument", problem ?? "");
     const { size: treeSize } = await this.country.getConfirmedHead(this.shard.name, this.createDeadline());
     const selectors =
       "kind" in query

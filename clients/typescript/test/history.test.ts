@@ -183,6 +183,12 @@ test("a search finds the events that were appended under any spelling", async ()
   for (const key of spellings) assert.equal((await admin.getHistory(SHARD, key)).length, spellings.length);
 });
 
+test("a history of a link with a misplaced qualifier is refused", async () => {
+  await assert.rejects(admin.getHistory(SHARD, "https://brand.example/01/09521234000013?21=S1"), {
+    code: "invalid_argument",
+  });
+});
+
 test("a history verifies if its tombstone also covers another key's event in the same entry", async () => {
   const result = await writer.appendEvents(["item", "pallet"].map((key) => ({ type: "packed", key, payload: key })));
   assert.ok(result.outcome === "saved");

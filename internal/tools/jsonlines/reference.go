@@ -25,7 +25,7 @@ type Reference struct {
 }
 
 // ParseReference parses a result of ReadRawLine: a key as text or as a JSON string, or a JSON object with
-// a "key" or a "position". It refuses a line that has two possible meanings.
+// a "key", or with a "position" and an "index". It refuses a line that has two possible meanings.
 func ParseReference(rawLine []byte) (Reference, error) {
 	line := bytes.Trim(rawLine, whiteSpace)
 	switch {
@@ -68,7 +68,8 @@ func parseJSONReference(line []byte) (reference Reference, err error) {
 	}
 	const choices = `give "position" and "index" for one event, or only "key" for all events of the key`
 	switch {
-	case reference.Position != 0 && (reference.Index != nil || !hasMember["key"]):
+	// The position in the answer of a query is that of an unrelated entry.
+	case reference.Position != 0 && reference.Index != nil:
 		return reference, nil
 	case reference.Key == "":
 		return reference, fmt.Errorf("it names no key and no event; %s", choices)

@@ -26,3 +26,11 @@ func TestPositionInAnotherCaseNamesOneEvent(t *testing.T) {
 		t.Errorf("the result is %+v and %v, expected position 3", reference, err)
 	}
 }
+
+func TestPositionWithoutAnIndexNamesNoEvent(t *testing.T) {
+	for _, line := range []string{`{"position":5,"positions":{"nl/rtm":5},"keys":["parcel"],"truncated":false}`, `{"shard":"nl/rtm","position":5}`, `{"key":null,"position":5}`} {
+		if reference, err := ParseReference([]byte(line)); err == nil {
+			t.Errorf("line %s names %+v, expected a refusal", line, reference)
+		}
+	}
+}
