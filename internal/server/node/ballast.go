@@ -21,6 +21,7 @@ import (
 // A ballast is a file that holds space back from other users of the disk.
 const (
 	// startBallastName is deleted by a start on a full disk: the index and the write-ahead log write when they open.
+	// It is also deleted if the disk is still full without the segments of a replaced replica.
 	startBallastName = "ballast"
 	// authorityBallastName is deleted when a write finds no space. Events are refused long before
 	// that, so its space goes to revocations, tombstones and their compaction.
@@ -46,7 +47,7 @@ func (n *Node) isSpaceExhausted() bool {
 	return err == nil && freeBytes < ballastBytes
 }
 
-// releaseBallast makes room for a start on a full disk.
+// releaseBallast makes room for a start, or for the deletion of a replica, on a full disk.
 func (n *Node) releaseBallast(context.Context) error {
 	if n.isSpaceExhausted() {
 		return n.removeBallast(startBallastName)

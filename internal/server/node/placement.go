@@ -54,7 +54,9 @@ func (f *registryFollower) run(ctx context.Context) error {
 	for {
 		var err error
 		var recheck <-chan time.Time
-		retired := f.listRetiredShards()
+		// On a full disk, only the deletion of a replica may free the space for the version that retires it.
+		verified := f.registry.GetVerifiedVersion()
+		retired := f.listRetiredShards(verified.State)
 		if f.isIncomplete || f.isSalvageDeferred || len(retired) > 0 {
 			recheck = time.After(recheckInterval)
 		}
@@ -62,12 +64,13 @@ func (f *registryFollower) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-f.version.Replaced:
+		case <-f.registry.GetUnstoredChanges():
 		case <-f.restrictionChanges:
 			f.hasRestrictionChange = true
 		case <-f.salvageRequests:
 			err = errors.Join(f.quarantineShards(), f.salvageShards(ctx))
 		case <-recheck:
-			err = errors.Join(f.removeReplacedShards(ctx, retired), f.salvageShards(ctx))
+			err = errors.Join(f.removeReplacedShards(ctx, verified.State, retired), f.salvageShards(ctx))
 		}
 		if err == nil {
 			err = f.applyVersion()

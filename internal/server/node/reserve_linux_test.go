@@ -170,6 +170,32 @@ func TestEntriesThatAreOnlyInTheLogCountAgainstTheReserve(t *testing.T) {
 	}
 }
 
+func TestNodeWithZeroBytesFreeDeletesAReplicaThatHasMoved(t *testing.T) {
+	c, disk, resumeStore := startClusterWithLaggingStore(t, diskBytes)
+	if c == nil {
+		return
+	}
+	full := c.nodes[2]
+	store := full.running.shards.Load().byName[testShard].GetStore()
+	spare := c.addNode()
+	// The store's backlog takes the ballast that the node releases.
+	testutil.RequireNoError(t, full.running.createBallast())
+	testutil.FillDisk(t, disk)
+	resumeStore()
+	testutil.WaitUntil(t, "the store's buffer is full", func() bool { return !store.HasBufferSpace() })
+
+	// changeRegistry would wait for the full node.
+	c.mutex.Lock()
+	c.nodes = slices.DeleteFunc(c.nodes, func(node *testNode) bool { return node == full })
+	c.mutex.Unlock()
+	defer c.stopNodes(full)
+	c.moveShard(c.nodes[0], c.nodes[1], spare)
+	full.waitUntilDeleted(t)
+	testutil.WaitUntil(t, "the full node has stored the move, and is above its reserve", func() bool {
+		return full.running.registry.GetVersion().Size == spare.running.registry.GetVersion().Size && !full.running.health.hasProblem(problemDiskFull)
+	})
+}
+
 func TestNodeStopsWhileItsLaggingStoreHasNoSpace(t *testing.T) {
 	c, disk, resumeStore := startClusterWithLaggingStore(t, diskBytes)
 	if c == nil {

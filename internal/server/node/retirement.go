@@ -11,25 +11,27 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 // chainHashTimeout bounds a GetChainHash call, which may read from the object store.
 const chainHashTimeout = 5 * time.Second
 
 // listRetiredShards returns the running replicas that are in no open replica set.
-func (f *registryFollower) listRetiredShards() []*hostedShard {
+func (f *registryFollower) listRetiredShards(state *registry.State) []*hostedShard {
 	return slices.DeleteFunc(f.listShards(), func(hosted *hostedShard) bool {
-		definition, _ := f.version.GetShard(hosted.GetName())
+		definition, _ := state.GetShard(hosted.GetName())
 		return definition.HasReplicaOn(f.env.Self)
 	})
 }
 
 // removeReplacedShards deletes each retired replica whose records and snapshots all its successors hold, and
 // that they no longer list as a voter or in an open set. Until then it may have the only copy of the history.
-func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*hostedShard) error {
+func (f *registryFollower) removeReplacedShards(ctx context.Context, state *registry.State, retired []*hostedShard) error {
 	statuses := map[uint16]*api.GetStatusResponse{}
 	var divergence error
 	for _, hosted := range retired {
@@ -56,7 +58,7 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 					!slices.ContainsFunc(status.Replicas, func(listed *api.ReplicaStatus) bool { return listed.Name == f.config.Name })
 			})
 		}
-		successors := f.version.ListReplicaNodes(hosted.GetName())
+		successors := state.ListReplicaNodes(hosted.GetName())
 		requiredCount := len(successors)
 		if isOverdue {
 			requiredCount = len(successors)/2 + 1
@@ -70,13 +72,26 @@ func (f *registryFollower) removeReplacedShards(ctx context.Context, retired []*
 			continue
 		}
 		f.logger.Info("deleting a replica that has been replaced", "shard", hosted.GetName())
-		f.updateShards(nil, []*hostedShard{hosted})
-		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Remove(ctx)); err != nil {
+		f.recordFormerShards(state)
+		if err := f.discardShard(hosted, func() error { return hosted.Remove(ctx) }); err != nil {
+			return err
+		}
+		// The replica's space may be in the write-ahead log, which must write before it drops a file.
+		if err := f.releaseBallast(ctx); err != nil {
 			return err
 		}
 	}
 	f.health.recordProblem(f.logger, problemFormerReplicaFork, divergence)
 	return nil
+}
+
+// discardShard stops hosted, deletes its snapshots and calls removeRecords. A full disk is no error:
+// applyVersion then opens what remains of the replica, which is discarded again.
+func (f *registryFollower) discardShard(hosted *hostedShard, removeRecords func() error) error {
+	f.updateShards(nil, []*hostedShard{hosted})
+	failures := []error{f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), removeRecords()}
+	f.isIncomplete = f.isIncomplete || errors.Join(failures...) != nil
+	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, storage.ErrNoSpace) })...)
 }
 
 // countCompleteCopies is countMatchingReplicas for all records of hosted, including those that a salvage has set aside.

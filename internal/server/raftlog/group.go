@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"context"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
@@ -71,15 +72,12 @@ func (g *Group) Release(firstNeeded uint64) {
 	}
 }
 
-// Remove durably cancels all the group's records. The group must not be used afterwards.
-func (g *Group) Remove() error {
-	result := make(chan error, 1)
-	g.log.wal.Append([]wal.Record{{Group: g.number}}, true, func(err error) { result <- err })
-	if err := <-result; err != nil {
-		return err
-	}
+// Remove durably cancels all the group's records. If ctx ends first, that is durable once any later
+// record is. The group must not be used afterwards.
+func (g *Group) Remove(ctx context.Context) error {
+	err := waitForResult(ctx, func(done func(error)) { g.log.wal.Append([]wal.Record{{Group: g.number}}, true, done) })
 	g.log.mutex.Lock()
 	defer g.log.mutex.Unlock()
 	delete(g.log.groups, g.number)
-	return nil
+	return err
 }

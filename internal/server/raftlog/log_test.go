@@ -149,7 +149,7 @@ func TestRemovedGroupStartsEmpty(t *testing.T) {
 	d.appendRecord("old")
 	d.useLog(func(log *Log) {
 		group, _ := log.OpenGroup(1, func(bool) {})
-		d.requireNoError(group.Remove())
+		d.requireNoError(group.Remove(t.Context()))
 	})
 	d.appendRecord("new")
 	d.expectRecords("new")

@@ -73,7 +73,7 @@ func TestCopyOfAnUnopenedGroupReplacesItsRecordsAndKeepsItsLoss(t *testing.T) {
 		if other.HasLostWrites() {
 			t.Error("the copy of group 1 set HasLostWrites of group 2")
 		}
-		d.requireNoError(other.Remove())
+		d.requireNoError(other.Remove(t.Context()))
 		d.requireNoError(log.Erase(d.newContext(time.Minute)))
 	})
 	d.expectLostWrites(true)

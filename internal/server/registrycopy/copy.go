@@ -6,7 +6,9 @@
 package registrycopy
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -17,6 +19,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
@@ -64,6 +67,9 @@ type Copy struct {
 	// successor is set once, and superseded is then closed.
 	successor  atomic.Pointer[batch.RegistryHistory]
 	superseded chan struct{}
+	// unstored is the last verified version for which the disk had no space, or nil. unstoredChanges announces it.
+	unstored        atomic.Pointer[Version]
+	unstoredChanges wait.Signal
 	// extendMutex is held while the copy grows.
 	extendMutex sync.Mutex
 }
@@ -99,7 +105,7 @@ func DecodeGenesis(genesis []byte) (*registry.State, error) {
 // deleted, and then read again from other nodes.
 func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, trustedSets ...entry.Hash) (*Copy, error) {
 	definition, _ := initial.GetShard(initial.GetName())
-	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets, superseded: make(chan struct{})}
+	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets, superseded: make(chan struct{}), unstoredChanges: wait.NewSignal()}
 	first := &Version{State: initial, Replaced: make(chan struct{})}
 	for _, shard := range initial.ListShards() {
 		first.Creations = append(first.Creations, shard.Name)
@@ -154,6 +160,12 @@ func (c *Copy) repairHeaders(ctx context.Context) error {
 
 // GetVersion returns the latest version, which is durable.
 func (c *Copy) GetVersion() *Version { return c.version.Load() }
+
+// GetVerifiedVersion is GetVersion, or a later version that the disk has no space for. A restart loses the latter.
+func (c *Copy) GetVerifiedVersion() *Version { return cmp.Or(c.unstored.Load(), c.GetVersion()) }
+
+// GetUnstoredChanges returns a channel, for one receiver, that announces each later version that the disk has no space for.
+func (c *Copy) GetUnstoredChanges() <-chan struct{} { return c.unstoredChanges }
 
 // GetStore returns the copy's records.
 func (c *Copy) GetStore() *storage.ShardStore { return c.store }
@@ -220,10 +232,15 @@ func (c *Copy) extend(ctx context.Context, note []byte, openSource sourceOpener)
 		return entry.Errorf(entry.CodeUnavailable, "the copy of %s took another history during the read", c.name)
 	}
 	if err := storeBatches(c.store, next.batches, next.version.Size, note); err != nil {
+		if errors.Is(err, storage.ErrNoSpace) && next.version.Size > c.GetVerifiedVersion().Size {
+			c.unstored.Store(next.version)
+			c.unstoredChanges.Notify()
+		}
 		return err
 	}
 	c.verifier.Store(next.verifier)
 	c.version.Store(next.version)
+	c.unstored.Store(nil)
 	close(previous.Replaced)
 	return nil
 }

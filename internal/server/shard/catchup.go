@@ -46,7 +46,7 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	if err := s.checkSalvagedRecords(snapshot.Point.Position); err != nil {
 		return err
 	}
-	if s.isBelowReserve() && !s.admitIntoReserve(0) {
+	if !s.admitIntoReserve(0) {
 		return errNoSpaceToCatchUp
 	}
 	state, err := s.takeCatchUpState(snapshot.Point.Position)
@@ -180,7 +180,7 @@ func (s *Runner) storeFetched(verified batch.Verified) error {
 	if err := s.store.CheckWritable(); err != nil {
 		return err
 	}
-	if s.isBelowReserve() && slices.ContainsFunc(verified.GetRecords(), func(record batch.Record) bool { return !s.admitIntoReserve(len(record.Data)) }) {
+	if slices.ContainsFunc(verified.GetRecords(), func(record batch.Record) bool { return !s.admitIntoReserve(len(record.Data)) }) {
 		return errNoSpaceToCatchUp
 	}
 	if err := s.checkFetchedHeads(verified.GetRecords()); err != nil {

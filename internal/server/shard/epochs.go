@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/ridgeway-exchange/chainlog/entry"
+import (
+	"context"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
 
 // ListEpochs returns the epochs among the applied records. The caller must not modify them.
 func (s *Runner) ListEpochs() []entry.Epoch { return *s.epochs.Load() }
@@ -22,7 +26,7 @@ func (s *Runner) GetGroupEpochNumber() (number uint64, isKnown bool) {
 
 // Quarantine moves the records of a stopped replica to the store's quarantine, under listedName. As in Remove, the log goes first.
 func (s *Runner) Quarantine(listedName entry.ShardName) error {
-	if err := s.log.Remove(); err != nil {
+	if err := s.log.Remove(context.Background()); err != nil {
 		return err
 	}
 	return s.env.Store.QuarantineShard(s.name, listedName)

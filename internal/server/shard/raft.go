@@ -27,7 +27,7 @@ const (
 // Receive queues a peer's FrameRaft or FrameHead message, and retains data. It returns false if it
 // had to drop the message.
 func (s *Runner) Receive(from replica.NodeID, frameType transport.FrameType, data []byte) bool {
-	if frameType == FrameRaft && s.isBelowReserve() && replica.IsAppendMessage(data) && !s.admitIntoReserve(len(data)) {
+	if frameType == FrameRaft && !s.admitMessage(data) {
 		return true // The leader repeats a dropped append after its next heartbeat.
 	}
 	const overheadBytes = 128

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -75,7 +76,7 @@ func (s *Runner) HasPeerMajority() bool {
 // Salvage empties a stopped replica. When it is opened again it rejoins under a new Raft ID, and
 // reuses the segments that verify.
 func (s *Runner) Salvage() error {
-	if err := s.log.Remove(); err != nil {
+	if err := s.log.Remove(context.Background()); err != nil {
 		return err
 	}
 	emptied, err := s.env.Store.SalvageShard(s.name, s.id)

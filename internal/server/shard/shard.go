@@ -297,16 +297,17 @@ func (s *Runner) Stop() error {
 }
 
 // Remove deletes the data of a stopped replica. The log goes first: a store without log records is
-// a stale replica, which is safe.
+// a stale replica, which is safe. The store goes after removalWipeTimeout in any case, since the log may wait for its space.
 func (s *Runner) Remove(ctx context.Context) error {
-	if err := s.log.Remove(); err != nil {
-		return err
-	}
-	// No later compaction of the shard asks this node, so the log's files are wiped now. If that
-	// takes too long, the wipe by age does it.
 	ctx, cancel := context.WithTimeout(ctx, removalWipeTimeout)
 	defer cancel()
-	if err := s.env.Log.Erase(ctx); err != nil && ctx.Err() == nil {
+	err := s.log.Remove(ctx)
+	if err == nil {
+		// No later compaction of the shard asks this node, so the log's files are wiped now. If that
+		// takes too long, the wipe by age does it.
+		err = s.env.Log.Erase(ctx)
+	}
+	if err != nil && ctx.Err() == nil {
 		return err
 	}
 	return s.env.Store.RemoveShard(s.name)

@@ -22,19 +22,29 @@ const (
 	diskBytesPerEntryByte = 3
 )
 
-// spaceBudget divides the bytes of entries that a node's followers store while it is below its reserve.
+// spaceBudget divides the bytes of entries that a node's followers store. It applies above the reserve
+// too, since a lagging replica can receive more than the reserve between two checks of the disk.
 type spaceBudget struct {
 	mutex          sync.Mutex
+	isBelowReserve bool
 	remainingBytes int64
 	// usedBytes holds what each shard has taken since the budget was last renewed. It is nil before the first time.
 	usedBytes map[entry.ShardName]int64
 }
 
-// takeBytes admits byteCount bytes if the shard then has used no more than remains, so that a busy
-// shard leaves room for the others. After a refusal, the shard gets nothing until the budget is renewed.
+// takeBytes admits byteCount bytes. Below the reserve, the shard must then have used no more than remains, so that
+// a busy shard leaves room for the others. After a refusal, the shard gets nothing until the budget is renewed.
 func (b *spaceBudget) takeBytes(name entry.ShardName, byteCount int64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if !b.isBelowReserve {
+		// The first message after a renewal fits at any size.
+		if b.usedBytes != nil && b.remainingBytes <= 0 {
+			return false
+		}
+		b.remainingBytes -= byteCount
+		return true
+	}
 	if b.usedBytes[name] > b.remainingBytes-2*byteCount {
 		b.usedBytes[name] = math.MaxInt64
 		return false
@@ -44,24 +54,30 @@ func (b *spaceBudget) takeBytes(name entry.ShardName, byteCount int64) bool {
 	return true
 }
 
-// SetFreeBytes sets how many more bytes of entries the node's followers store while it is below its reserve.
+// SetFreeBytes sets how many more bytes of entries the node's followers store.
 // The first call must precede Open.
 func (e *Environment) SetFreeBytes(freeBytes int64, isBelowReserve bool) {
 	b := &e.followerSpace
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if freeBytes > minFreeBytes || !isBelowReserve || b.usedBytes == nil {
+	wasBelowReserve := b.isBelowReserve
+	if b.isBelowReserve = isBelowReserve; freeBytes > minFreeBytes || !isBelowReserve || !wasBelowReserve {
 		b.remainingBytes, b.usedBytes = max(freeBytes-minFreeBytes, 0)/diskBytesPerEntryByte+finalEntryBytes, map[entry.ShardName]int64{}
 	} else {
 		b.remainingBytes = min(b.remainingBytes, finalEntryBytes)
 	}
 }
 
-func (s *Runner) isBelowReserve() bool {
-	return s.env.Monitor.GetPeer(s.env.Self).Space >= replica.SpaceBelowReserve
+// admitMessage reports whether a Raft message has no entries, or the replica has room for them.
+func (s *Runner) admitMessage(data []byte) bool {
+	if s.env.Monitor.GetPeer(s.env.Self).Space < replica.SpaceBelowReserve {
+		// The budget is renewed with each check of the disk, so it may count all messages, which saves decoding them.
+		return s.admitIntoReserve(len(data)) || !replica.IsAppendMessage(data)
+	}
+	return !replica.IsAppendMessage(data) || s.admitIntoReserve(len(data))
 }
 
-// admitIntoReserve reports whether a replica below the reserve has room for byteCount bytes of the leader's entries.
+// admitIntoReserve reports whether the replica has room for byteCount bytes of the leader's entries.
 func (s *Runner) admitIntoReserve(byteCount int) bool {
 	return s.name.IsRegistry() || s.status.Load().IsLeader || s.env.followerSpace.takeBytes(s.name, int64(byteCount))
 }

@@ -21,10 +21,27 @@ func (s *Store) removeShardFiles(directory string) error {
 			return err
 		}
 	}
+	// The deletion of an index needs space, so the records go first. Their directories stay, since they name the indexes.
+	if err := s.emptyLogDirectories(directory); err != nil {
+		return err
+	}
 	if err := s.removeLogs(directory); err != nil {
 		return err
 	}
 	return removeDurably(s.files, directory)
+}
+
+func (s *Store) emptyLogDirectories(shardDirectory string) error {
+	ids, err := listLogIDs(s.files, shardDirectory)
+	for _, id := range ids {
+		directory := (&logState{ID: id}).getDirectory(shardDirectory)
+		names, listErr := s.files.List(directory)
+		err = errors.Join(err, listErr)
+		for _, name := range names {
+			err = errors.Join(err, s.files.RemoveAll(directory+"/"+name))
+		}
+	}
+	return err
 }
 
 // resolveInterruptedRemoval finishes a removal that has taken both state files, and cancels an earlier one.
