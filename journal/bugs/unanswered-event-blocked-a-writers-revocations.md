@@ -13,6 +13,4 @@ Abandoning the session instead would let a delayed copy of the event follow the 
 
 **Changed test.** The fillers of `TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation` now have the flag, as a Writer's do after a session's first entry.
 
-**Cost.** Each session can also spend one filler of the reserve if its first entry needs one. A client that never sets the flag has all its fillers admitted.
-
-**Still open.** That client can use up the reserve. The changed test ends with this case, as an expected failure.
+**Cost.** Each session can also spend one filler of the reserve if its first entry needs one. [A grant's fillers without the flag are bounded](fillers-used-up-the-reserve.md).

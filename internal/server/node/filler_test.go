@@ -1,12 +1,13 @@
 package node
 
 import (
-	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
 func TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation(t *testing.T) {
@@ -32,11 +33,32 @@ func TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation(t *testing.T)
 	requireValue(admin.sendUntilSaved(filler))(t)
 	requireValue(admin.sendUntilSaved(revocation))(t)
 	requireRefusal(t, requireValue(sendEntries(node, testShard, signFiller()))(t)[0], entry.CodeOverloaded)
+}
 
-	admin.sequence--
-	var err error
-	if result := requireValue(sendEntries(node, testShard, admin.signEntry(entry.Entry{Kind: entry.KindEvents})))(t)[0]; result.Error.GetCode() != string(entry.CodeOverloaded) {
-		err = fmt.Errorf("a filler without the continues flag, which precedes no revocation, has the outcome %s", result.Outcome)
+func TestGrantBelowTheReserveGetsABoundedNumberOfFillersWithoutTheContinuesFlag(t *testing.T) {
+	const maxFillerCount, batchSize = 16384, 256
+	c := startCluster(t, 1, nil)
+	node, admin := c.nodes[0], c.writers[testShard]
+	writer, revoked := admin.delegate(entry.PermissionAppend), admin.delegate(entry.PermissionAppend)
+	c.stopNodes(node)
+	node.config.ReserveBytes = math.MaxInt64
+	c.startNodes(node)
+	c.findLeader()
+	var unsaved [][]byte
+	for savedCount, isRefused := 0, false; !isRefused; {
+		for len(unsaved) < batchSize {
+			unsaved = append(unsaved, writer.signEntry(entry.Entry{Kind: entry.KindEvents}))
+		}
+		results := requireValue(sendEntries(node, testShard, unsaved...))(t)
+		isRefused = slices.ContainsFunc(results, func(result *api.AppendResult) bool { return strings.Contains(result.Error.GetMessage(), "the disk is full") })
+		for ; len(results) > 0 && results[0].Outcome == api.Outcome_OUTCOME_SAVED; savedCount++ {
+			results, unsaved = results[1:], unsaved[1:]
+		}
+		if savedCount > maxFillerCount {
+			t.Fatalf("the node has saved %d fillers that precede no revocation, expected at most %d", savedCount, maxFillerCount)
+		}
 	}
-	testutil.ExpectFailure(t, "has the outcome OUTCOME_SAVED", err)
+	// Another grant's filler and revocation still pass.
+	requireValue(admin.sendUntilSaved(admin.signEntry(entry.Entry{Kind: entry.KindEvents})))(t)
+	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}})
 }

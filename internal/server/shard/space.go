@@ -109,6 +109,7 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 	belowReserve := s.checkSpace(replica.SpaceBelowReserve)
 	// The registry is small, and changing it is one way to relieve a full disk.
 	if belowReserve == nil || s.name.IsRegistry() {
+		s.exemptSequences.resetCounts()
 		return submissions
 	}
 	exhausted := s.checkSpace(replica.SpaceExhausted)
@@ -117,7 +118,7 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 	submissions = slices.DeleteFunc(submissions, func(submission replica.Submission) bool {
 		refusal := belowReserve
 		switch submitted := &submission.Prepared.Entry; {
-		case submitted.Kind.IsExemptFromReserve(), s.exemptSequences.isRequiredFiller(submitted):
+		case submitted.Kind.IsExemptFromReserve(), s.exemptSequences.admitFiller(submitted):
 			refusal = nil
 		case submitted.Kind == entry.KindGrant:
 			refusal = exhausted
