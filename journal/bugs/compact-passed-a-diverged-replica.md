@@ -8,7 +8,7 @@
 
 **Fix.** It also has the root of the confirmed head, and a replica with another root answers `not_ready`.
 
-**Tests.** `TestReplicaConfirmsNoCompactionOfAnotherHistory` succeeded in compacting without the check. `TestCompactFailsForADivergedReplica` shows that the command sends the root; without it, that case times out on its full disk.
+**Tests.** `TestReplicaConfirmsNoCompactionOfAnotherHistory` succeeded in compacting without the check. `TestCompactSendsEveryReplicaTheRootOfTheConfirmedHead` shows that the command sends the root. `TestCompactFailsForADivergedReplica` requires a failure, before or after the replica's quarantine, on real processes.
 The case that first showed the bug was not run again.
 
 **Cost.** One field, which earlier releases ignore.

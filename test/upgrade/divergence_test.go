@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -47,7 +47,7 @@ func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testi
 	r.MustRun("", "network", "set", "nl", "127.0.0.0/16")
 }
 
-// startDivergedWithFullDisk starts a country whose node nl-1 has diverged, and cannot quarantine its replicas.
+// startDivergedWithFullDisk starts a country whose node nl-1 has diverged, and is below its reserve.
 func startDivergedWithFullDisk(t *testing.T) release {
 	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
 	configPath := r.getNodePath(r.GetNode("nl-1"), "node.json")
@@ -58,24 +58,29 @@ func startDivergedWithFullDisk(t *testing.T) release {
 	return r
 }
 
-func TestDivergedReplicaWithAFullDiskStopsVoting(t *testing.T) {
+func TestDivergedReplicaBelowItsReserveIsQuarantinedAndRejoins(t *testing.T) {
 	t.Parallel()
 	r := startDivergedWithFullDisk(t)
-	var state string
-	harness.WaitUntil(t, "status reports the divergence of nl/rtm and the full disk, outside an election", func() bool {
-		result := r.Run("", "status", "nl/rtm")
-		if !strings.Contains(result.Stdout, "the replica of nl/rtm on node nl-1 has another chain hash") || !strings.Contains(result.Stdout, "disk_full") {
-			return false
-		}
-		replicas := harness.DecodeLine[operator.ShardStatus](t, result).Replicas
-		state = replicas[slices.IndexFunc(replicas, func(replica operator.ReplicaStatus) bool { return replica.Name == "nl-1" })].State
-		return state != "candidate" && state != operator.StateUnreachable
-	})
-	var err error
-	if state == operator.StateFollower || state == operator.StateLeader {
-		err = fmt.Errorf("the diverged replica votes, as a %s", state)
+	pattern := filepath.Join(r.GetNode("nl-1").DataDirectory, "storage", "quarantine", "*")
+	harness.WaitUntil(t, "nl-1 has quarantined nl/rtm and the registry", func() bool { return len(testutil.Must(filepath.Glob(pattern))) == 2 })
+	if len(listFilesWithText(t, filepath.Dir(pattern), "kept-9")) == 0 {
+		t.Error("the quarantine lacks the replica's last event")
 	}
-	testutil.ExpectFailure(t, "the diverged replica votes", err)
+	for _, shard := range []string{"nl/rtm", "nl/_registry"} {
+		harness.WaitUntil(t, "nl-1 votes with the majority's history of "+shard, func() bool {
+			result := r.Run("", "status", shard)
+			if result.Stdout == "" || strings.Contains(result.Stdout, "diverged_replica") {
+				return false
+			}
+			status := harness.DecodeLine[operator.ShardStatus](t, result)
+			return slices.ContainsFunc(status.Replicas, func(replica operator.ReplicaStatus) bool {
+				return replica.Name == "nl-1" && replica.State == operator.StateFollower
+			})
+		})
+	}
+	r.GetNode("nl-2").Stop()
+	// Below the reserve, the shard takes no events.
+	r.MustRun("", "grant", "nl/rtm", "--public-key", entry.GenerateSigner().GetPublicKey().String(), "--subject", "later", "--allow", "read")
 }
 
 func TestCompactFailsForADivergedReplica(t *testing.T) {
@@ -86,6 +91,6 @@ func TestCompactFailsForADivergedReplica(t *testing.T) {
 		if result.ExitCode == 0 {
 			t.Fatalf("compact has succeeded: %s", result)
 		}
-		return strings.Contains(result.Stderr, "has another history")
+		return strings.Contains(result.Stderr, "has another history") || strings.Contains(result.Stderr, "keeps an abandoned history of nl/rtm")
 	})
 }

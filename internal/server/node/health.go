@@ -58,7 +58,7 @@ var remedies = map[string]string{
 	problemDiskFull:            "free space in data_directory or move shards away with `chainlog shard move`; appends resume by themselves",
 	problemDiskStalled:         "check this node's disk; its shards are led by other nodes meanwhile",
 	problemCertificate:         "write a certificate of the node's key, from a CA of the registry, to certificate_file; no restart is needed",
-	problemDivergedReplica:     "either history may hold the valid receipts; the node quarantines its own and rejoins once its disk has space and a majority holds every position",
+	problemDivergedReplica:     "either history may hold the valid receipts; the node quarantines its own and rejoins once a majority holds every position",
 	problemDuplicateNode:       "stop the process that does not run at that node's address in the registry",
 	problemFormerReplicaFork:   "the shard was recovered without records that this node keeps; save this disk and replace it",
 	problemNetworkNotAllowed:   "add that address to the allowlist with `chainlog network set`",

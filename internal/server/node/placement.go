@@ -68,7 +68,7 @@ func (f *registryFollower) run(ctx context.Context) error {
 		case <-f.restrictionChanges:
 			f.hasRestrictionChange = true
 		case <-f.salvageRequests:
-			err = errors.Join(f.quarantineShards(), f.salvageShards(ctx))
+			err = errors.Join(f.quarantineShards(ctx), f.salvageShards(ctx))
 		case <-recheck:
 			err = errors.Join(f.removeReplacedShards(ctx, verified.State, retired), f.salvageShards(ctx))
 		}

@@ -31,7 +31,9 @@ func (n *Node) runAbandonmentChecks(ctx context.Context) error {
 			if hosted.GetName().IsRegistry() {
 				isAbandoned = n.isRegistryReplicaAbandoned
 			}
-			if !n.health.hasProblem(problemDiskFull) && hosted.getLastStoredPosition() > 0 && (canQuarantine || isAbandoned(ctx, hosted)) {
+			// A diverged voter does not wait for the reserve, but its quarantine must get the records that only the write-ahead log has.
+			hasSpace := !n.health.hasProblem(problemDiskFull) || canQuarantine && hosted.SyncHead() == nil
+			if hasSpace && hosted.getLastStoredPosition() > 0 && (canQuarantine || isAbandoned(ctx, hosted)) {
 				hosted.hasDiverged.Store(canQuarantine)
 				hosted.needsQuarantine.Store(true)
 				n.salvageRequests.Notify()
@@ -87,7 +89,7 @@ func (n *Node) isDataReplicaAbandoned(ctx context.Context, hosted *hostedShard) 
 }
 
 // quarantineShards sets aside the replicas that runAbandonmentChecks has found. applyVersion opens them again, empty.
-func (f *registryFollower) quarantineShards() error {
+func (f *registryFollower) quarantineShards(ctx context.Context) error {
 	for _, hosted := range f.listShards() {
 		if !hosted.needsQuarantine.Load() {
 			continue
@@ -105,9 +107,8 @@ func (f *registryFollower) quarantineShards() error {
 			definition, _ := f.version.GetShard(hosted.GetName())
 			f.env.Log.RaiseFoundingFloor(identity.DiskEpoch, definition.CreatedAt)
 		}
-		f.updateShards(nil, []*hostedShard{hosted})
 		f.isIncomplete = true
-		if err := errors.Join(f.stopShard(hosted), f.snapshots.RemoveShard(hosted.GetName()), hosted.Quarantine(listedName)); err != nil {
+		if err := f.discardShard(hosted, func() error { return hosted.Quarantine(ctx, listedName) }); err != nil {
 			return err
 		}
 		f.health.recordProblem(f.logger, problemRecordsQuarantined, f.checkQuarantine(""))

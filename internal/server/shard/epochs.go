@@ -24,9 +24,12 @@ func (s *Runner) GetGroupEpochNumber() (number uint64, isKnown bool) {
 	return max(current.EpochNumber, s.GetEpochNumber()), len(current.Voters) > 0
 }
 
-// Quarantine moves the records of a stopped replica to the store's quarantine, under listedName. As in Remove, the log goes first.
-func (s *Runner) Quarantine(listedName entry.ShardName) error {
-	if err := s.log.Remove(context.Background()); err != nil {
+// Quarantine moves the records of a stopped replica to the store's quarantine, under listedName. As in Remove, the log goes first,
+// within removalWipeTimeout.
+func (s *Runner) Quarantine(ctx context.Context, listedName entry.ShardName) error {
+	ctx, cancel := context.WithTimeout(ctx, removalWipeTimeout)
+	defer cancel()
+	if err := s.log.Remove(ctx); err != nil && ctx.Err() == nil {
 		return err
 	}
 	return s.env.Store.QuarantineShard(s.name, listedName)

@@ -100,6 +100,8 @@ type Node struct {
 	mutex    sync.Mutex // guards the fields below
 	behavior Behavior
 	requests []*api.TailRequest
+
+	compactRequests []*api.CompactRequest
 }
 
 // Start serves Shard from nodeCount nodes until the test ends. The first node leads.
@@ -148,6 +150,7 @@ func (c *Cluster) startNode(name string, signer *entry.Signer, listener net.List
 	mux, interceptor := http.NewServeMux(), connect.WithInterceptors(connect.UnaryInterceptorFunc(n.interceptCall))
 	mux.Handle(apiconnect.NewReadServiceHandler(&readService{Node: n}, transport.HandlerOptions, interceptor))
 	mux.Handle(apiconnect.NewAppendServiceHandler(&appendService{Node: n}, transport.HandlerOptions, interceptor))
+	mux.Handle(apiconnect.NewAdminServiceHandler(&adminService{Node: n}, transport.HandlerOptions))
 	certificate := transporttest.NewCertificate(c.t, signer)
 	server := transport.Server{
 		Handler: mux,
