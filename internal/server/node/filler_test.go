@@ -50,7 +50,9 @@ func TestGrantBelowTheReserveGetsABoundedNumberOfFillersWithoutTheContinuesFlag(
 			unsaved = append(unsaved, writer.signEntry(entry.Entry{Kind: entry.KindEvents}))
 		}
 		results := requireValue(sendEntries(node, testShard, unsaved...))(t)
-		isRefused = slices.ContainsFunc(results, func(result *api.AppendResult) bool { return strings.Contains(result.Error.GetMessage(), "the disk is full") })
+		isRefused = slices.ContainsFunc(results, func(result *api.AppendResult) bool {
+			return strings.Contains(result.Error.GetMessage(), "the disk is full")
+		})
 		for ; len(results) > 0 && results[0].Outcome == api.Outcome_OUTCOME_SAVED; savedCount++ {
 			results, unsaved = results[1:], unsaved[1:]
 		}
