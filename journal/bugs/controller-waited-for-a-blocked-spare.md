@@ -13,5 +13,4 @@ It then prefers another spare for that shard, until it restarts or has tried the
 
 **Cost.** A copy that fails for `--dead-after` because of its sources starts again on another spare.
 
-**Open.** A spare can start from a checkpoint, vote, and fill its disk with the earlier records. A rollback is then refused while the old node is down, and the move cannot end.
-`TestMoveToAVotingSpareWithAFullDiskEndsOrIsCanceled` is expected to fail. A fix must replace that voter by a second move.
+[A spare that already votes](voting-spare-with-a-full-disk.md) was fixed later.

@@ -1,14 +1,22 @@
 package shard
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+)
 
 func TestFollowersAboveTheReserveStoreNoMoreThanFitsBetweenTwoDiskChecks(t *testing.T) {
 	const freeBytes, messageBytes = 100 << 20, 1 << 20
-	var env Environment
+	env := Environment{Self: 1, Monitor: replica.NewMonitor(1, func() replica.Time { return replica.Time{} })}
+	follower := &Runner{peerDirectory: peerDirectory{&env, "nl/rtm"}}
+	follower.status.Store(&status{})
+	// The message starts with the format's version and the kind of a bundle.
+	message := append([]byte{1, 3}, make([]byte, messageBytes-2)...)
 	for range 2 {
 		env.SetFreeBytes(freeBytes, false)
 		admittedBytes := int64(0)
-		for admittedBytes < freeBytes && env.followerSpace.takeBytes("nl/rtm", messageBytes) {
+		for admittedBytes < freeBytes && follower.admitMessage(message) {
 			admittedBytes += messageBytes
 		}
 		if admittedBytes < finalEntryBytes || admittedBytes*diskBytesPerEntryByte > freeBytes-16<<20 {

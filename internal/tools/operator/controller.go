@@ -95,9 +95,10 @@ func (c *Controller) runStep(ctx context.Context) error {
 		}
 		status := cluster.getShardStatus(shard)
 		destination := status.findReplica(move.To)
-		switch supportErr := cmp.Or(cluster.checkNodeSupport(shard, destination.node), c.observeCopy(cluster, shard, destination)); {
+		copyErr := c.observeCopy(cluster, shard, destination)
+		switch supportErr := cmp.Or(cluster.checkNodeSupport(shard, destination.node), copyErr); {
 		case status.Leader == "":
-		case !isRollingBack(shard) && (c.isDead(move.To) || supportErr != nil && !destination.isVoting()):
+		case !isRollingBack(shard) && (c.isDead(move.To) || copyErr != nil || supportErr != nil && !destination.isVoting()):
 			err = errors.Join(err, supportErr, c.startRollback(ctx, cluster, shard))
 		default:
 			_, finishErr := c.tryFinishOpenMove(ctx, cluster, shard)
@@ -126,7 +127,7 @@ func (c *Controller) observeCopy(cluster *clusterState, shard registry.ShardDefi
 	key := replicaKey{shard.Name, destination.Name}
 	problems := slices.Concat(cluster.reports[destination.node.Number].GetProblems(), destination.report.GetProblems())
 	index := slices.IndexFunc(problems, func(problem *api.Problem) bool { return slices.Contains(blockingProblems, problem.Code) })
-	if index < 0 || destination.isVoting() || isRollingBack(shard) {
+	if index < 0 || destination.isVoting() && !cluster.isCopyOutOfSpace(destination) || isRollingBack(shard) {
 		delete(c.blockedCopies, key)
 		return nil
 	}

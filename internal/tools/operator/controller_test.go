@@ -6,7 +6,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestNodeIsDeadOnlyAfterItWasUnreachableForDeadAfter(t *testing.T) {
@@ -18,7 +17,7 @@ func TestNodeIsDeadOnlyAfterItWasUnreachableForDeadAfter(t *testing.T) {
 	}
 }
 
-func TestMoveToAVotingSpareWithAFullDiskEndsOrIsCanceled(t *testing.T) {
+func TestMoveToAVotingSpareIsCanceledOnlyIfItsHistoryDoesNotFit(t *testing.T) {
 	cluster := newClusterState(t, 1, "a", "b", "c", "d", "e")
 	cluster.registry, _ = cluster.registry.ApplyChanges(2, []entry.Change{entry.AddReplicaSet{Shard: "nl/p0", Nodes: []uint16{1, 2, 4}, StartPosition: 100}})
 	shard, _ := cluster.registry.GetShard("nl/p0")
@@ -26,14 +25,24 @@ func TestMoveToAVotingSpareWithAFullDiskEndsOrIsCanceled(t *testing.T) {
 	for _, report := range cluster.reports {
 		findShardReport(report, shard.Name).ActiveSetIndex = shard.ListOpenSets()[1].Index
 	}
-	// The spare started from a checkpoint, and the earlier records do not fit.
-	cluster.reports[4].Problems, findShardReport(cluster.reports[4], shard.Name).FirstPosition = []*api.Problem{{Code: "disk_full"}}, 50
-	move, _ := findOpenMove(cluster.registry, shard)
-	status := cluster.getShardStatus(shard)
-	missingStep := status.findMissingStep(move, shard.ListOpenSets()[1])
-	_, err := cluster.planRollback(shard)
-	if missingStep == "" {
-		err = nil
+	controller := Controller{blockedCopies: map[replicaKey]blockedCopy{}}
+	for _, test := range []struct {
+		problemCode   string
+		firstPosition uint64
+		isCancelable  bool
+	}{
+		// The spare started from a checkpoint, and the earlier records do not fit.
+		{"disk_full", 50, true},
+		{"disk_full", entry.GenesisPosition, false},
+		// This problem of the node may concern another shard.
+		{"replica_not_open", 50, false},
+	} {
+		cluster.reports[4].Problems, findShardReport(cluster.reports[4], shard.Name).FirstPosition = []*api.Problem{{Code: test.problemCode}}, test.firstPosition
+		_, rollbackErr := cluster.planRollback(shard)
+		status := cluster.getShardStatus(shard)
+		copyErr := controller.observeCopy(cluster, shard, status.findReplica("n4"))
+		if (rollbackErr == nil) != test.isCancelable || (copyErr != nil) != test.isCancelable {
+			t.Errorf("%+v: planRollback returned %v, and observeCopy %v", test, rollbackErr, copyErr)
+		}
 	}
-	testutil.ExpectFailure(t, "on n4 already votes, and n3 does not answer", err)
 }

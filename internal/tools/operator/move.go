@@ -276,6 +276,8 @@ func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState,
 	if missing := status.findMissingStep(move, openSets[1]); missing != "" {
 		if err := cluster.checkNodeSupport(shard, status.findReplica(move.To).node); err != nil {
 			missing += fmt.Sprintf(" (%v)", err)
+		} else if !isRollingBack(shard) && cluster.isCopyOutOfSpace(status.findReplica(move.To)) {
+			missing += fmt.Sprintf(" (%s reports disk_full; free space on it, or run 'chainlog shard move %s --cancel')", move.To, name)
 		}
 		return missing, nil
 	}
@@ -387,10 +389,16 @@ func (s *clusterState) planRollback(shard registry.ShardDefinition) ([]entry.Cha
 	if status.Leader == "" || len(answering) <= len(openSets[0].Nodes)/2 {
 		return nil, newUnsafeChangeError("the old replica set of %s has no majority; start its nodes first", shard.Name)
 	}
-	if status.findReplica(move.To).isVoting() && status.findReplica(move.From).State == StateUnreachable {
+	if destination := status.findReplica(move.To); destination.isVoting() && !s.isCopyOutOfSpace(destination) && status.findReplica(move.From).State == StateUnreachable {
 		return nil, newUnsafeChangeError("the replica of %s on %s already votes, and %s does not answer; finish with 'chainlog shard move %s'", shard.Name, move.To, move.From, shard.Name)
 	}
 	return status.listRollbackChanges(openSets), nil
+}
+
+// isCopyOutOfSpace reports whether destination, which may have started from a checkpoint and vote, lacks
+// earlier records or snapshots and has a full disk. Its move then may never end.
+func (s *clusterState) isCopyOutOfSpace(destination ReplicaStatus) bool {
+	return s.hasFullDisk(destination.node) && (destination.report.GetFirstPosition() > entry.GenesisPosition || destination.report.GetIsCopyingSnapshots())
 }
 
 func (s *ShardStatus) listRollbackChanges(openSets []registry.ReplicaSet) []entry.Change {
