@@ -13,6 +13,8 @@ Many brokers together could still fill the rest, with 64 entries in each shard. 
 
 **Tests.** `TestBrokerCannotFillThePool`, `TestManyBrokersLeaveRoomInThePoolForAnOperator`.
 
-**Cost.** Beyond 64 MiB a busy broker, and beyond 96 MiB any broker, must revoke in single shards or by position. `status` reports a pool that operators have filled.
+**Cost.** Beyond 64 MiB a busy broker, and beyond 96 MiB any broker, must revoke in single shards or by position. That is a stated limit with a quick refusal.
 
-**Still open.** Operators can fill the pool: `TestPoolThatOperatorsFilledPassesOnARevocation`.
+**A pool that operators had filled** still dropped every revocation. Beyond 128 MiB it now takes those that the node's own replicas have saved, which their states bound, and those that the registry's
+root keys or operators have signed, which a faulty peer cannot forge. `TestPoolThatOperatorsFilledPassesOnARevocation` shows it. The pool then grows with those, and checks the signature of each unknown entry.
+`status` reports a dropped one, which needs an operator whose key has no grant in the registry.

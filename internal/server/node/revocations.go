@@ -29,6 +29,7 @@ const (
 // startRevocationPool must precede the opening of the replicas.
 func (n *Node) startRevocationPool() {
 	pool := revocations.NewPool(getRegistryID(n.registry.GetVersion().State))
+	pool.GetRegistryState = n.registry.GetVerifier
 	file := revocations.OpenFile(pool, filepath.Join(n.config.DataDirectory, revocationsFileName), n.logger)
 	pool.Refresher = revocations.NewRefresher(func() map[replica.NodeID]replica.Peer {
 		peers := map[replica.NodeID]replica.Peer{}

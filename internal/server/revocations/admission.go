@@ -54,16 +54,22 @@ func (p *Pool) checkRecipient(recorded verifier.Revocations, key entry.PublicKey
 }
 
 // getPoolLimit returns the size of the pool from which a shard with state admits no revocation for the country by the
-// signer of revocation. The root keys and operators have none, since their entry still ends the grants of that shard.
+// signer of revocation. The root keys and operators have none.
 func getPoolLimit(state *verifier.Verifier, revocation *entry.RevokeKey, timestamp int64) int {
-	isOperator := func(grant verifier.Grant) bool { return grant.Parent == entry.RootGrant && grant.IsLive(timestamp) }
 	switch {
-	case revocation.Signer == entry.PublicKey{} || slices.ContainsFunc(state.ListGrantsOf(revocation.Signer), isOperator):
+	case isRootOrOperator(state, revocation.Signer, timestamp):
 		return math.MaxInt
 	case state.GetRevocations().CountCharges(revocation, timestamp) < reservedChargeCount:
 		return chargedPoolBytes
 	}
 	return sharedPoolBytes
+}
+
+// isRootOrOperator reports whether signer stands for the root keys, or holds one of their live grants in state.
+func isRootOrOperator(state *verifier.Verifier, signer entry.PublicKey, timestamp int64) bool {
+	return signer == entry.PublicKey{} || slices.ContainsFunc(state.ListGrantsOf(signer), func(grant verifier.Grant) bool {
+		return grant.Parent == entry.RootGrant && grant.IsLive(timestamp)
+	})
 }
 
 // checkCreator refuses a shard whose grant 1 a revocation would end at once. Only a port that inherits has reinstatements from its start.

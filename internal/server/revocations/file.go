@@ -48,7 +48,7 @@ func OpenFile(pool *Pool, path string, logger *slog.Logger) *File {
 			crc32.ChecksumIEEE(remaining[frameHeaderBytes:end]) != binary.BigEndian.Uint32(remaining[4:]) || proto.Unmarshal(remaining[frameHeaderBytes:end], page) != nil {
 			break
 		}
-		pool.AddPage(page)
+		pool.addPage(page, true)
 		remaining = remaining[end:]
 	}
 	if f.validBytes, f.storedCount = int64(len(data)-len(remaining)), uint64(pool.size.Load()); len(remaining) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {

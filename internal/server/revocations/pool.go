@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// maxPoolBytes bounds the entries of a Pool. It is twice what one shard admits.
+	// maxPoolBytes is the size from which a Pool takes from its peers only the revocations of the root keys and operators.
+	// It is twice what one shard admits.
 	maxPoolBytes = 128 << 20
 	// sharedPoolBytes is the size from which the rest is reserved for operators, and for the accounts that have
 	// fewer than reservedChargeCount charges in their shard.
@@ -38,6 +39,8 @@ type Pool struct {
 	RegistryID entry.Hash
 	// Refresher tells whether the node may have missed a revocation.
 	Refresher *Refresher
+	// GetRegistryState returns the node's read-only copy of the registry, which names the operators. It may be nil, and must not block.
+	GetRegistryState func() *verifier.Verifier
 
 	// id tells a peer that its offset belongs to an earlier process.
 	id   uint64
@@ -70,18 +73,22 @@ func NewPool(registryID entry.Hash) *Pool {
 // AddRecorded adds the result of Tracker.TakeRecorded.
 func (p *Pool) AddRecorded(recorded []*verifier.Revocation) {
 	for _, revocation := range recorded {
-		p.addEntry(revocation.Data, encodePaths(revocation.SignerPaths))
+		p.addEntry(revocation.Data, encodePaths(revocation.SignerPaths), true)
 	}
 }
 
 // AddPage adds the result of another node's ListPage, and reports whether the pool lacked any of it.
 func (p *Pool) AddPage(page *api.ListRevocationsResponse) (hasGrown bool) {
+	return p.addPage(page, false)
+}
+
+func (p *Pool) addPage(page *api.ListRevocationsResponse, isLocal bool) (hasGrown bool) {
 	for index, data := range page.GetEntries() {
 		var encodedPaths []byte
 		if index < len(page.GetSignerPaths()) {
 			encodedPaths = page.GetSignerPaths()[index]
 		}
-		hasGrown = p.addEntry(data, encodedPaths) || hasGrown
+		hasGrown = p.addEntry(data, encodedPaths, isLocal) || hasGrown
 	}
 	return hasGrown
 }
@@ -94,8 +101,8 @@ func encodePaths(paths []entry.Hash) (encoded []byte) {
 }
 
 // addEntry ignores data unless it is a correctly signed revocation for the country. Whether its signer has authority
-// is for each shard to decide.
-func (p *Pool) addEntry(data, encodedPaths []byte) (isAdded bool) {
+// is for each shard to decide. isLocal means that one of the node's replicas or its file has data, which bounds such entries.
+func (p *Pool) addEntry(data, encodedPaths []byte, isLocal bool) (isAdded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A digest would let a copy with too few root signatures displace the valid one.
@@ -107,15 +114,15 @@ func (p *Pool) addEntry(data, encodedPaths []byte) (isAdded bool) {
 	if p.byteCount >= sharedPoolBytes && p.isKnown[sha256.Sum256(data)] {
 		return false
 	}
-	if p.byteCount >= maxPoolBytes {
-		if !p.hasOverflowed.Swap(true) {
-			p.Growth.Fire()
-		}
-		return false
-	}
 	prepared := &verifier.Prepare(entry.Hash{}, [][]byte{bytes.Clone(data)})[0]
 	fields := prepared.Entry.RevokeKey
 	if prepared.Err != nil || fields == nil || fields.Country == "" || fields.ScopeID != p.RegistryID {
+		return false
+	}
+	if p.byteCount >= maxPoolBytes && !isLocal && !p.isFromOperator(&prepared.Entry) {
+		if !p.hasOverflowed.Swap(true) {
+			p.Growth.Fire()
+		}
 		return false
 	}
 	added := &pooledRevocation{verifier.Revocation{RevokeKey: *fields, Digest: prepared.Digest, Data: prepared.Data}, prepared}
@@ -127,6 +134,15 @@ func (p *Pool) addEntry(data, encodedPaths []byte) (isAdded bool) {
 	p.size.Add(1)
 	p.Growth.Fire()
 	return true
+}
+
+// isFromOperator reports whether the registry's root keys, or the holder of one of their grants there, signed revocation.
+func (p *Pool) isFromOperator(revocation *entry.Entry) bool {
+	if p.GetRegistryState == nil {
+		return false
+	}
+	state := p.GetRegistryState()
+	return state.GetRevocations().HasCurrentSigner(revocation, state.GetTimestamp()) && isRootOrOperator(state, revocation.RevokeKey.Signer, state.GetTimestamp())
 }
 
 // exceedsLimit reports whether the pool lacks the revocation data, and has used limitBytes.

@@ -1,14 +1,12 @@
 package revocations
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -39,12 +37,25 @@ func TestManyBrokersLeaveRoomInThePoolForAnOperator(t *testing.T) {
 }
 
 func TestPoolThatOperatorsFilledPassesOnARevocation(t *testing.T) {
-	log := logtest.NewCountry(t, "nl").CreateShard("nl")
-	pool, stolenKey := NewPool(log.Country.Registry.ID), logtest.NewSigner("stolen").GetPublicKey()
-	pool.byteCount = maxPoolBytes
-	var err error
-	if addEntries(pool, log.Admin.SignRevocation(stolenKey).Encode()); len(pool.ListRevocationsOf(stolenKey)) == 0 {
-		err = errors.New("the pool lacks the revocation")
+	country := logtest.NewCountry(t, "nl")
+	log, pool := country.CreateShard("nl"), NewPool(country.Registry.ID)
+	pool.byteCount, pool.GetRegistryState = maxPoolBytes, country.Registry.CopyVerifier
+	broker := log.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionGrant, Depth: 1})
+	for name, test := range map[string]struct {
+		signer   *logtest.Writer
+		isPassed bool
+	}{
+		"operator": {log.Admin, true}, "root keys": {log.Root, true}, "broker": {broker, false},
+		"false root keys": {log.NewWriter(entry.RootGrant, broker.Signers...), false},
+	} {
+		stolenKey := logtest.NewSigner(name + " stolen").GetPublicKey()
+		if addEntries(pool, test.signer.SignRevocation(stolenKey).Encode()); (len(pool.ListRevocationsOf(stolenKey)) > 0) != test.isPassed {
+			t.Errorf("the pool has %d revocations by the %s, expected isPassed %t", len(pool.ListRevocationsOf(stolenKey)), name, test.isPassed)
+		}
 	}
-	testutil.ExpectFailure(t, "the pool lacks the revocation", err)
+	// The node's other shards get whatever one of its replicas has saved.
+	log.AppendData(broker.SignRevocation(logtest.NewSigner("scanner").GetPublicKey()).Encode())
+	if pool.AddRecorded(NewTracker(pool).TakeRecorded(log.CopyVerifier())); len(pool.ListRevocationsOf(logtest.NewSigner("scanner").GetPublicKey())) == 0 {
+		t.Error("the pool lacks the revocation of its own replica")
+	}
 }
