@@ -74,7 +74,7 @@ func (c *Client) listAgreedStates(ctx context.Context, shard entry.ShardName, qu
 
 // isSameRevokedKey ignores the fields that describeRevokedKey merges, and HasNeverDelegated, which needs history.
 func isSameRevokedKey(a, b *api.RevokedKey) bool {
-	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() && slices.EqualFunc(a.GetFormerKeys(), b.GetFormerKeys(), slices.Equal) &&
+	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() &&
 		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool { return proto.Equal(a, b) })
 }
 

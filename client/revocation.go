@@ -160,6 +160,10 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 	merged := &api.RevokedKey{}
 	proto.Merge(merged, states[0].revokedKey)
 	for _, state := range states[1:] {
+		// A replica without history cannot omit a stranger's key. The nodes report a copy that an omission leaves live.
+		merged.FormerKeys = slices.DeleteFunc(merged.FormerKeys, func(key []byte) bool {
+			return !slices.ContainsFunc(state.revokedKey.GetFormerKeys(), func(other []byte) bool { return slices.Equal(key, other) })
+		})
 		merged.HasHeldGrant = merged.HasHeldGrant || state.revokedKey.GetHasHeldGrant()
 		merged.HasSubstitute = merged.HasSubstitute || state.revokedKey.GetHasSubstitute()
 		merged.ReinstatementRefusal = cmp.Or(merged.ReinstatementRefusal, state.revokedKey.GetReinstatementRefusal())

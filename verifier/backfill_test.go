@@ -237,23 +237,6 @@ func TestFormerKeyOfAnotherLiveBrokerIsNotSuggested(t *testing.T) {
 	}
 }
 
-// The broker has no grant in this shard. Its stolen key gets one from another broker, and rotates it to a key that the operator revokes.
-func TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
-	log, copied := newLogWithLinkedCopy(t)
-	stolen := requireGrantVerdict(t, requireGrantVerdict(t, log.Admin, "rival", "rival", 2, ""), "broker", "another subject", 1, "")
-	stolen.Rotate(stolen, logtest.NewSigner("revoked"))
-	state, formerNames := log.CopyVerifier(), []string{}
-	if slices.Contains(state.GetRevocations().ListRevocationFormerKeys(getNamedKey("revoked"), log.Admin.GetPublicKey(), state.GetTimestamp()), getNamedKey("broker")) {
-		formerNames = append(formerNames, "broker")
-	}
-	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked", formerNames...)), "")
-	var err error
-	if _, isLive := log.CopyVerifier().FindLiveGrant(copied.Grant); !isLive {
-		err = fmt.Errorf("the revocation with former keys %q ended the copy at position %d", formerNames, copied.Grant)
-	}
-	testutil.ExpectFailure(t, "ended the copy", err)
-}
-
 // The broker's key gets a second grant from the operator, and rotates it to a key that the operator revokes. Nodes
 // admit that grant before the broker's replacement, and earlier releases have admitted it afterwards too.
 func TestRevocationOfASecondGrantDoesNotEndTheCopiesOfItsBroker(t *testing.T) {

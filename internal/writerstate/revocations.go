@@ -110,6 +110,12 @@ func (q *Query) completeRevokedKey(history History) *api.RevokedKey {
 		return q.revokedKey
 	}
 	tenures, err := history.listTenures(entry.PublicKey(q.request.RevokedKey), q.position)
+	if err == nil {
+		q.revokedKey.FormerKeys = slices.DeleteFunc(q.revokedKey.FormerKeys, func(formerKey []byte) bool {
+			canHaveCopies, err := q.canHaveCopies(history, entry.PublicKey(formerKey), tenures)
+			return err == nil && !canHaveCopies
+		})
+	}
 	q.revokedKey.HasHeldGrant = len(tenures) > 0 || err != nil
 	q.revokedKey.HasNeverDelegated = err == nil && !slices.ContainsFunc(tenures, func(held tenure) bool {
 		issued, err := history.readAssignment(held.grant)
