@@ -16,6 +16,7 @@ type Revocations interface {
 	CountUntrackedRotations(grant *Grant) int
 	AcceptsIssuerKeys(grant *Grant) bool
 	HasIssuerKeys(position uint64) bool
+	HasIssuerKey(position uint64, key entry.PublicKey) bool
 	HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool
 	WasBelowKey(grant *Grant, key entry.PublicKey) bool
 	HasFinalBackfill() bool

@@ -170,6 +170,11 @@ func (s *State) ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp 
 // HasIssuerKeys reports whether a backfill has recorded the grant at position as a flattened copy.
 func (s *State) HasIssuerKeys(position uint64) bool { return s.issuerKeys[position] != nil }
 
+// HasIssuerKey reports whether key is one of the issuer keys of the grant at position.
+func (s *State) HasIssuerKey(position uint64, key entry.PublicKey) bool {
+	return slices.Contains(s.issuerKeys[position], key)
+}
+
 // HasCopyBelowKey reports whether a live grant with issuer keys satisfies WasBelowKey.
 func (s *State) HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool {
 	// Most revocations are signed by brokers, which need no scan.

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -29,34 +28,4 @@ func (h History) matchCopies(state *verifier.Verifier, originals []Original) ite
 			}
 		}
 	}
-}
-
-// FindMissedCopies returns the live flattened copies in state, whose history is h, that revocations would have ended
-// if they had listed every former key in the shard with sourceState. It maps each position to the revoked key.
-func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceHistory History, revocations []*verifier.Revocation) map[uint64]entry.PublicKey {
-	byKey := map[entry.PublicKey][]*verifier.Revocation{}
-	for _, revocation := range revocations {
-		key := revocation.PublicKey
-		byKey[key] = append(byKey[key], revocation)
-	}
-	recorded, missed := state.GetRevocations(), map[uint64]entry.PublicKey{}
-	for grant, matches := range h.matchCopies(state, sourceHistory.ListOriginals(sourceState, true)) {
-		if !recorded.HasIssuerKeys(grant.Position) {
-			continue
-		}
-		for _, original := range matches {
-			_, isLive := sourceState.FindLiveGrant(original.position)
-			endsCopy := func(revocation *verifier.Revocation) bool {
-				// An original that outlives a revocation in its own shard, as after a reinstatement, keeps its copies.
-				isUnaffected := isLive && sourceState.GetRevocations().GetRevocation(revocation.Digest) != nil
-				return !isUnaffected && recorded.WasBelowKey(grant, revocation.Signer)
-			}
-			for _, key := range original.IssuerKeys {
-				if slices.ContainsFunc(byKey[key], endsCopy) {
-					missed[grant.Position] = key
-				}
-			}
-		}
-	}
-	return missed
 }

@@ -3,6 +3,7 @@
 package keyhistory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -18,6 +19,35 @@ type Grant struct {
 	// keys has the first key and that of each rotation. replacedCount counts those before the last rotation by an ancestor.
 	keys          []entry.PublicKey
 	replacedCount int
+	// assignments has the entry that set each of keys.
+	assignments []assignment
+	// revokedAt is the position of a revoke entry that names this grant, or 0.
+	revokedAt uint64
+}
+
+type assignment struct {
+	position  uint64
+	timestamp int64
+	// replacedCount is that of the Grant after the entry.
+	replacedCount int
+}
+
+// countAssignments returns the number of keys that g got before the entry at position.
+func (g *Grant) countAssignments(position uint64) int {
+	count, _ := slices.BinarySearchFunc(g.assignments, position, func(assigned assignment, position uint64) int { return cmp.Compare(assigned.position, position) })
+	return count
+}
+
+// isHeldBy reports whether g had key before the entry at position.
+func (g *Grant) isHeldBy(key entry.PublicKey, position uint64) bool {
+	count := g.countAssignments(position)
+	return count > 0 && g.keys[count-1] == key
+}
+
+// isControlledBy reports whether key controlled g before the entry at position.
+func (g *Grant) isControlledBy(key entry.PublicKey, position uint64) bool {
+	count := g.countAssignments(position)
+	return count > 0 && slices.Contains(g.keys[g.assignments[count-1].replacedCount:count], key)
 }
 
 // History has a shard's grants by position.
@@ -29,36 +59,35 @@ func (h History) AddRecord(position uint64, timestamp int64, e *entry.Entry) {
 		timestamp, e = e.Inherit.Record.Timestamp, e.GetAuthorityEntry()
 	}
 	if created := e.GetCreatedGrant(); created != nil {
-		h[position] = &Grant{Grant: created, parent: e.Grant, issuedAt: timestamp, keys: []entry.PublicKey{created.PublicKey}}
+		h[position] = &Grant{Grant: created, parent: e.Grant, issuedAt: timestamp, keys: []entry.PublicKey{created.PublicKey}, assignments: []assignment{{position, timestamp, 0}}}
 	} else if e.Rotate != nil && h[e.Rotate.Grant] != nil {
 		grant := h[e.Rotate.Grant]
 		if e.Grant != e.Rotate.Grant {
 			grant.replacedCount = len(grant.keys)
 		}
-		grant.keys = append(grant.keys, e.Rotate.PublicKey)
+		grant.keys, grant.assignments = append(grant.keys, e.Rotate.PublicKey), append(grant.assignments, assignment{position, timestamp, grant.replacedCount})
+	} else if e.Revoke != nil && h[e.Revoke.Grant] != nil {
+		h[e.Revoke.Grant].revokedAt = position
 	}
 }
 
 // Original is a grant that an operator may have copied to another shard as its own child.
 type Original struct {
 	*Grant
-	shard    entry.ShardName
-	position uint64
+	shard entry.ShardName
 	// IssuerKeys are the keys whose revocation ends its copies. The last key of each ancestor precedes all earlier ones.
 	IssuerKeys []entry.PublicKey
 }
 
 // ListOriginals returns the delegated grants of the shard with state, in ascending order of position. A key is no
-// issuer key if the holder has a live grant with that subject which is not below it. The former keys of a live
-// ancestor count only with includesFormerKeys, and only if they control it.
+// issuer key if the holder has a live grant with that subject which is not below it. The former keys of an
+// ancestor count only if they control it, and those of a live one only with includesFormerKeys.
 func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool) (originals []Original) {
 	positions, keysBelow := slices.Sorted(maps.Keys(h)), map[uint64][]entry.PublicKey{}
 	for _, position := range positions {
 		if parent := h[position].parent; parent != entry.GenesisPosition && h[parent] != nil && keysBelow[parent] == nil {
-			keys := slices.Clone(h[parent].keys)
-			if _, isLive := state.FindLiveGrant(parent); isLive && includesFormerKeys {
-				keys = keys[h[parent].replacedCount:]
-			} else if isLive {
+			keys := slices.Clone(h[parent].keys[h[parent].replacedCount:])
+			if _, isLive := state.FindLiveGrant(parent); isLive && !includesFormerKeys {
 				keys = keys[len(keys)-1:]
 			}
 			slices.Reverse(keys)
@@ -66,7 +95,7 @@ func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool
 		}
 	}
 	for _, position := range positions {
-		original := Original{h[position], state.GetShardName(), position, keysBelow[h[position].parent]}
+		original := Original{h[position], state.GetShardName(), keysBelow[h[position].parent]}
 		for _, other := range state.ListGrantsOf(original.keys[len(original.keys)-1]) {
 			if other.Subject == original.Subject && other.Parent != original.parent && other.IsLive(state.GetTimestamp()) {
 				original.IssuerKeys = slices.DeleteFunc(slices.Clone(original.IssuerKeys), func(key entry.PublicKey) bool { return !slices.Contains(keysBelow[other.Parent], key) })

@@ -8,10 +8,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 )
 
-// FetchKeyHistory returns the grants and rotations of shard up to lastPosition, or all if that is 0.
+// FetchKeyHistory returns the grants, rotations and revoke entries of shard up to lastPosition, or all if that is 0.
 func FetchKeyHistory(ctx context.Context, logClient *client.Client, shard entry.ShardName, lastPosition uint64) (keyhistory.History, error) {
 	history := keyhistory.History{}
-	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate} {
+	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate, entry.KindRevoke} {
 		for record, err := range logClient.FindRecords(ctx, shard, client.Query{Kind: kind, To: lastPosition}) {
 			if err != nil {
 				return nil, err

@@ -1,19 +1,32 @@
-# A flattened copy stays usable after its replica has found it revoked
+# A flattened copy stayed usable after its replica had found it revoked
 
-**Found by** a model-run review of the known issues. The bug is open.
+**Found by** a model-run review of the known issues.
 
-**Symptom.** A broker rotates in one shard, and its new key is revoked while another shard is unreachable. `status` names the broker's flattened copy there, and that copy still reads and appends until `revoke --grant` ends it.
+**Symptom.** A broker rotates in one shard, and its new key is revoked while that shard is unreachable. `status` named the broker's flattened copy in another shard, and that copy still read and appended until `revoke --grant` ended it.
 
-**Cause.** The grant [stays live](revocation-misses-a-shard-with-another-signer-key.md). The comparison with the other shards feeds only the report and `shard copy-grants`.
+**Cause.** The grant [stays live](revocation-misses-a-shard-with-another-signer-key.md). The comparison with the other shards fed only the report and `shard copy-grants`.
 
-**An attempt that was undone.** Replicas refused entries under a copy that they had found, or under its descendants, with `key_revoked`. An independent model-run test showed two new bugs:
+**An attempt that was undone.** Replicas refused entries under such a copy with `key_revoked`. An independent model-run test showed two new bugs. The comparison [could name a valid copy](status-reports-a-valid-flattened-copy.md),
+which a plain restart then refused for good. And clients take that code for a fault of the entry and keep the grant, so a key with a new direct grant was still refused, and 3,000 lines took 10 to 20 s to fail.
 
-- The comparison [can name a valid copy](status-reports-a-valid-flattened-copy.md). After a plain restart, every replica refused that grant for good.
-- Clients take `key_revoked` for a fault of the entry, and keep the grant. A key with a new direct grant was still refused, and 3,000 lines under the copy took 10 to 20 s and ended partly as `timeout` and `unavailable`.
+**Fix.** With an exact comparison, a replica suspends the copy and its descendants:
 
-The first needs no fault and stops a valid writer, whereas the old bug needs an outage, and both `revoke` and `status` fail for it. The refusal was also partial: the copy could read, and append through a restarted replica.
+- They give no permission on that replica, so they cannot read.
+- Their holder's writer state calls them revoked, so a Writer or an outbox selects another grant, or fails before it signs.
+- An entry that is already signed under one gets `not_ready`. A replica that has yet to compare could save the same bytes, so any final code could be false. It gets `grant_revoked` once the operator has ended the grant.
 
-**What a fix needs.** An exact comparison, and a refusal after which clients select another grant, but do not take a resent entry for unsaved.
+A replica only reports the copy if the revocation's signer was not an ancestor in both shards, since a replaced operator key must stop nobody. It also leaves the copy usable while its holder has an equal grant
+from the same issuer, because an open Writer would otherwise wait although it is authorized.
 
-**Test.** `TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard` has an expected failure for the append.
-The two cases were rerun without the refusal, and passed. The second then waited for the report of `status` instead of the refusal, and its 3,000 lines were saved in 0.2 s.
+| Option | Why not |
+|---|---|
+| The leader appends an entry that ends the copy | From feature level 4 no unsigned entry ends a grant. One with a proof of the other shard's rotation needs a new format in every verifier. |
+| Hold all copies until a replica has compared | A restart would stop valid copies while any other shard is down. |
+
+**Tests.** `TestMissedFlattenedCopyNeitherReadsNorAppendsAndHidesNoOtherGrant`, `TestSuspensionEndsOnlyWhileTheHolderHasAnEqualGrantFromTheSameIssuer`, `TestMissedCopiesMatchTheModelAtEveryRestart`.
+Both of the tester's cases pass. The second now waits for `grant_revoked` instead of `key_revoked`, and its 3,000 lines are refused in 0.1 s.
+
+**Cost.** A Writer that is open under the copy waits until the operator ends or reissues that grant.
+
+**Still open.** The grant stays live, so views and relays accept it, and so does a restarted replica until it has read the other shards.
+`TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard` has that expected failure.

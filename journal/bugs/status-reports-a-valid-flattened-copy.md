@@ -1,14 +1,20 @@
-# `status` reports a valid flattened copy after a restart
+# `status` reported a valid flattened copy after a restart
 
-**Found by** an independent model-run test of the [refusal of missed copies](identified-flattened-copy-stayed-usable.md). The bug is open, and older than that refusal.
+**Found by** an independent model-run test of the [refusal of missed copies](identified-flattened-copy-stayed-usable.md). The bug is older than that refusal.
 
 **Symptom.** The operator replaces a broker's key and revokes the old one, which the scanner's flattened copy rightly survives. Later the broker's grant ends only in the original's shard.
-After their next restart, the copy's replicas report `revocation_incomplete` for it. The copy still appends. By reading, `shard copy-grants` skips it, since it uses the same list.
+After their next restart, the copy's replicas reported `revocation_incomplete` for it.
 
-**Cause.** Each start compares all earlier revocations with the source shard's present state. `ListOriginals` omits an ancestor's replaced keys only while that ancestor is live,
-and `FindMissedCopies` takes a revocation for harmless only while the original is live.
+**Cause.** Each start compared all earlier revocations with the source shard's present state. A model test showed the same mistake for a key that the broker got after its reinstatement,
+and for a scanner whose grant from another issuer ended later. In the other direction, a later grant to the scanner hid a copy that had been missed.
 
-**What a fix needs.** The comparison must know whether the original outlived that revocation, and `keyhistory.History` records neither when nor why a grant ended.
-Omitting the replaced keys of every ended ancestor was not tried: backfill entries take their issuer keys from the same function, and it could hide a copy that a revocation did miss.
+**Fix.** The history keeps the position of each key and of each `revoke` entry. `FindMissedCopies` asks which keys controlled the original's ancestors at the revocation's own position,
+and whether the holder had another grant then. The copy's recorded issuer keys say which ancestors count.
 
-**Test.** `TestFlattenedCopySurvivesARestartAfterItsBrokerEndedInAnotherShard` requires the append, and has an expected failure for the report.
+`ListOriginals` also counted the replaced keys of an ended ancestor. So a second `revoke` of the replaced key ended the valid copy, and a backfill recorded that key as its issuer's. A replaced key now never counts.
+
+**Tests.** `TestMissedCopiesMatchTheModelAtEveryRestart` compares a running and a restarted replica with a model after each random step; half of its seeds failed before.
+`TestFlattenedCopySurvivesARestartAfterItsBrokerEndedInAnotherShard`, `TestReplacedKeyOfAnEndedBrokerIsNoIssuerKey`, `TestComparisonFindsOnlyTheCopiesBelowARevokedKey`.
+
+**Cost.** A backfill, a comparison and an audit of backfills also read the `revoke` entries of each source shard. The history lacks a revocation's timestamp, so the holder's other grant counts
+unless it had expired when the copy was issued or the revoked key assigned. That errs in favor of the copy.

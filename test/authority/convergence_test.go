@@ -192,8 +192,8 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	f.waitUntilRevoked("first-scanner", "nl/rtm")
 	f.waitForLiveCopyReport("first-scanner", "nl")
 	f.appendEvent("second-scanner", "nl")
+	testutil.RequireNoError(t, f.checkAppendRefused("first-scanner", "nl"))
 	testutil.ExpectFailure(t, "the grant is live", f.checkNoLiveGrant("first-scanner", "nl"))
-	testutil.ExpectFailure(t, "the append was saved", f.checkAppendRefused("first-scanner", "nl"))
 
 	// The checkpoint prunes the rotation, and the restart discards the result of the comparison.
 	f.MustRun("", "checkpoint", "nl/rtm")
@@ -201,6 +201,7 @@ func TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard(t
 	host.Stop()
 	f.MustStart(host)
 	f.waitForLiveCopyReport("first-scanner", "nl")
+	testutil.RequireNoError(t, f.checkAppendRefused("first-scanner", "nl"))
 
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("first-successor"))
 	f.requireGrantCounts("nl", map[string]int{"first-scanner": 0, "second-scanner": 1})
@@ -232,7 +233,11 @@ func TestFlattenedCopySurvivesARestartAfterItsBrokerEndedInAnotherShard(t *testi
 		return statusError != nil || result.ExitCode == 0
 	})
 	f.appendEvent("scanner", "nl/rtm")
-	testutil.ExpectFailure(t, "status reports a valid copy", statusError)
+	testutil.RequireNoError(t, statusError)
+
+	// The command also searches for copies itself.
+	f.Run("", "revoke", "nl/*", "--public-key", f.getKey("broker"))
+	f.appendEvent("scanner", "nl/rtm")
 }
 
 func TestCopyNeedsAnUnrelatedShardOnlyForAFlattenedOriginal(t *testing.T) {

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"maps"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
@@ -45,7 +44,7 @@ func (n *Node) buildBackfill(ctx context.Context, shard entry.ShardName) ([][]by
 }
 
 // findMissedCopies implements shard.Environment.FindMissedCopies.
-func (n *Node) findMissedCopies(ctx context.Context, shard entry.ShardName, revocations []*verifier.Revocation) (map[uint64]entry.PublicKey, error) {
+func (n *Node) findMissedCopies(ctx context.Context, shard entry.ShardName, revocations []*verifier.Revocation) (keyhistory.MissedCopies, error) {
 	state, history, err := n.fetchKeyHistory(ctx, shard)
 	if err != nil {
 		return nil, err
@@ -53,9 +52,9 @@ func (n *Node) findMissedCopies(ctx context.Context, shard entry.ShardName, revo
 	if !state.GetRevocations().HasFinalBackfill() {
 		return nil, entry.Errorf(entry.CodeNotReady, "no signed head of shard %s covers its final backfill yet", shard)
 	}
-	missed := map[uint64]entry.PublicKey{}
+	missed := keyhistory.MissedCopies{}
 	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) {
-		maps.Copy(missed, history.FindMissedCopies(state, sourceState, sourceHistory, revocations))
+		missed.Merge(history.FindMissedCopies(state, sourceState, sourceHistory, revocations))
 	})
 	return missed, err
 }

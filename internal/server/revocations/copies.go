@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -19,7 +20,7 @@ type CopyTracker struct {
 	seenCount  int
 	// pending are the uncompared revocations whose signer could end a live copy.
 	pending []*verifier.Revocation
-	missed  map[uint64]entry.PublicKey
+	missed  keyhistory.MissedCopies
 }
 
 // Comparison is the input of one comparison with the other shards' histories.
@@ -34,7 +35,7 @@ func NewCopyTracker(pool *Pool) *CopyTracker { return &CopyTracker{pool: pool} }
 // CheckCopies fails if a revocation has missed a copy that is live in state at timestamp, or awaits its comparison.
 func (t *CopyTracker) CheckCopies(state *verifier.Verifier, timestamp int64) error {
 	if state != t.state {
-		*t = CopyTracker{pool: t.pool, generation: t.generation + 1, state: state, missed: map[uint64]entry.PublicKey{}}
+		*t = CopyTracker{pool: t.pool, generation: t.generation + 1, state: state, missed: keyhistory.MissedCopies{}}
 	}
 	recorded := state.GetRevocations()
 	if !recorded.HasFinalBackfill() || state.GetInheritance().IsPending {
@@ -51,12 +52,16 @@ func (t *CopyTracker) CheckCopies(state *verifier.Verifier, timestamp int64) err
 			t.pending = append(t.pending, &revocation.Revocation)
 		}
 	}
-	maps.DeleteFunc(t.missed, func(position uint64, _ entry.PublicKey) bool {
+	maps.DeleteFunc(t.missed, func(position uint64, _ keyhistory.MissedCopy) bool {
 		grant, isFound := state.GetGrant(position)
 		return !isFound || !grant.IsLive(timestamp)
 	})
 	if len(t.missed) > 0 {
-		return newMissedGrantsError(state.GetShardName(), t.missed, "flattened copies of grants below a revoked key")
+		revokedKeys := map[uint64]entry.PublicKey{}
+		for position, missed := range t.missed {
+			revokedKeys[position] = missed.RevokedKey
+		}
+		return newMissedGrantsError(state.GetShardName(), revokedKeys, "flattened copies of grants below a revoked key")
 	}
 	if len(t.pending) > 0 {
 		return fmt.Errorf("%d revocations may have missed flattened copies in %s; the replica has yet to read the other shards' rotations", len(t.pending), state.GetShardName())
@@ -76,9 +81,9 @@ func (t *CopyTracker) ListMissedCopies(omitUncompared bool) ([]uint64, error) {
 func (t *CopyTracker) GetPendingComparison() Comparison { return Comparison{t.pending, t.generation} }
 
 // RecordComparison takes the copies that the revocations of the last GetPendingComparison missed, by position.
-func (t *CopyTracker) RecordComparison(comparison Comparison, missed map[uint64]entry.PublicKey) {
+func (t *CopyTracker) RecordComparison(comparison Comparison, missed keyhistory.MissedCopies) {
 	if comparison.generation == t.generation {
 		t.pending = t.pending[len(comparison.Revocations):]
-		maps.Copy(t.missed, missed)
+		t.missed.Merge(missed)
 	}
 }

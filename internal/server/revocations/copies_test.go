@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func readHistory(log *logtest.Log) keyhistory.History {
@@ -24,6 +25,8 @@ type copyFixture struct {
 	broker              *logtest.Writer
 	copyPosition        uint64
 	pool                *Pool
+	// state is the verifier of destination, as a replica keeps it.
+	state *verifier.Verifier
 }
 
 func newCopyFixture(t *testing.T) *copyFixture {
@@ -38,7 +41,24 @@ func newCopyFixture(t *testing.T) *copyFixture {
 	for _, data := range readHistory(f.destination).BuildIssuerKeys(f.destination.CopyVerifier(), readHistory(f.source).ListOriginals(f.source.CopyVerifier(), true)) {
 		f.destination.AppendData(data)
 	}
+	f.state = f.destination.CopyVerifier()
 	return f
+}
+
+// compareCopies updates f.state, runs the pending comparison of tracker, and returns its problem.
+func (f *copyFixture) compareCopies(tracker *CopyTracker) error {
+	for f.state.GetPosition() < f.destination.GetPosition() {
+		record := f.destination.GetRecord(f.state.GetPosition() + 1)
+		f.state.Apply(&verifier.Prepare(f.destination.ID, [][]byte{record.Data})[0], record.Timestamp)
+	}
+	_ = tracker.CheckCopies(f.state, 0)
+	comparison := tracker.GetPendingComparison()
+	tracker.RecordComparison(comparison, readHistory(f.destination).FindMissedCopies(f.state, f.source.CopyVerifier(), readHistory(f.source), comparison.Revocations))
+	return tracker.CheckCopies(f.state, 0)
+}
+
+func (f *copyFixture) isCopySuspended(tracker *CopyTracker) bool {
+	return tracker.CheckGrant(f.state, f.copyPosition) != nil
 }
 
 // revokeInSource returns the revocation of key that the operator has appended to the source, and that the pool has.
@@ -52,40 +72,62 @@ func (f *copyFixture) revokeInSource(key entry.PublicKey) *entry.Entry {
 func TestComparisonFindsOnlyTheCopiesBelowARevokedKey(t *testing.T) {
 	successor := logtest.NewSigner("successor")
 	for _, test := range []struct {
-		name     string
-		isMissed bool
-		prepare  func(*copyFixture)
+		name                  string
+		isMissed, isSuspended bool
+		prepare               func(*copyFixture)
 	}{
-		{"pruned rotation", true, func(f *copyFixture) {
+		{"pruned rotation", true, true, func(f *copyFixture) {
 			f.broker.Rotate(f.broker, successor)
 			f.revokeInSource(successor.GetPublicKey())
 			f.source.AppendCheckpoint()
 		}},
-		{"source lacks the revocation", true, func(f *copyFixture) {
+		{"source lacks the revocation", true, true, func(f *copyFixture) {
 			f.broker.Rotate(f.broker, successor)
 			f.broker.Rotate(f.broker, logtest.NewSigner("thief"))
 			addEntries(f.pool, f.source.Admin.SignRevocation(successor.GetPublicKey()).Encode())
 		}},
-		{"replaced key", false, func(f *copyFixture) {
+		{"replaced key", false, false, func(f *copyFixture) {
 			f.broker.Rotate(f.broker, successor)
 			f.source.Admin.Rotate(f.broker, logtest.NewSigner("replacement"))
 			f.revokeInSource(successor.GetPublicKey())
 		}},
-		{"reinstated key", false, func(f *copyFixture) {
+		{"signer was replaced in the source", true, false, func(f *copyFixture) {
+			f.broker.Rotate(f.broker, successor)
+			addEntries(f.pool, f.source.Admin.SignRevocation(successor.GetPublicKey()).Encode())
+			f.source.Root.Rotate(f.source.Admin, logtest.NewSigner("new operator"))
+		}},
+		{"replaced signer has a grant from a broker in the destination", true, false, func(f *copyFixture) {
+			f.broker.Rotate(f.broker, successor)
+			f.destination.Root.Rotate(f.destination.Admin, logtest.NewSigner("new operator"))
+			accomplice := f.destination.Admin.Delegate(entry.Grant{Subject: "accomplice", Permissions: entry.PermissionGrant, Depth: 2})
+			accomplice.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: f.source.Admin.GetPublicKey(), Subject: "thief", Permissions: entry.PermissionGrant, Depth: 1}})
+			f.destination.AppendData(f.revokeInSource(successor.GetPublicKey()).Encode())
+			f.state = f.destination.CopyVerifier()
+		}},
+		{"key was reinstated through a substitute", false, false, func(f *copyFixture) {
+			lacked := f.source.Admin.SignRevocation(successor.GetPublicKey())
+			addEntries(f.pool, lacked.Encode())
+			f.source.Admin.Rotate(f.source.Admin, logtest.NewSigner("new operator"))
+			f.source.Admin.Reinstate(f.revokeInSource(entry.GetSubstituteKey(lacked.ComputeDigest(entry.Hash{}))))
+			f.broker.Rotate(f.broker, successor)
+		}},
+		{"reinstated key", false, false, func(f *copyFixture) {
 			f.source.Admin.Reinstate(f.revokeInSource(successor.GetPublicKey()))
 			f.broker.Rotate(f.broker, successor)
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newCopyFixture(t)
-			tracker, state := NewCopyTracker(f.pool), f.destination.CopyVerifier()
-			testutil.RequireNoError(t, tracker.CheckCopies(state, 0))
-			if test.prepare(f); tracker.CheckCopies(state, 0) == nil {
+			tracker := NewCopyTracker(f.pool)
+			testutil.RequireNoError(t, tracker.CheckCopies(f.state, 0))
+			test.prepare(f)
+			state := f.state
+			if tracker.CheckCopies(state, 0) == nil {
 				t.Fatal("CheckCopies passes before the comparison")
 			}
-			comparison, expected := tracker.GetPendingComparison(), map[uint64]entry.PublicKey{}
+			comparison, expected := tracker.GetPendingComparison(), keyhistory.MissedCopies{}
 			if test.isMissed {
-				expected[f.copyPosition] = successor.GetPublicKey()
+				expected[f.copyPosition] = keyhistory.MissedCopy{RevokedKey: successor.GetPublicKey(), IsAuthorized: test.isSuspended}
 			}
 			missed := readHistory(f.destination).FindMissedCopies(state, f.source.CopyVerifier(), readHistory(f.source), comparison.Revocations)
 			if !maps.Equal(missed, expected) {
@@ -94,6 +136,9 @@ func TestComparisonFindsOnlyTheCopiesBelowARevokedKey(t *testing.T) {
 			tracker.RecordComparison(comparison, missed)
 			if err := tracker.CheckCopies(state, 0); (err != nil) != test.isMissed {
 				t.Fatalf("CheckCopies returned %v with isMissed %t", err, test.isMissed)
+			}
+			if f.isCopySuspended(tracker) != test.isSuspended {
+				t.Fatalf("isCopySuspended is %t, expected the opposite", !test.isSuspended)
 			}
 		})
 	}

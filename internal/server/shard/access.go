@@ -95,7 +95,7 @@ func (s *Runner) getClock() *staleness.Tracker { return cmp.Or(s.staleness, s.en
 func (s *Runner) hasPermissionAt(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
-	return s.applier.GetVerifier().HasPermission(key, permission, timestamp)
+	return s.copies.HasPermission(s.applier.GetVerifier(), key, permission, timestamp)
 }
 
 // HasPermission reports whether key holds a live grant with permission. It takes no lock while the
@@ -109,11 +109,11 @@ func (s *Runner) HasPermission(key entry.PublicKey, permission entry.Permissions
 	defer s.verifierMutex.Unlock()
 	state, validUntil := s.applier.GetVerifier(), now+permissionCacheDuration.Microseconds()
 	// The margin keeps the log's time from passing the expiry while the answer is cached.
-	if state.HasPermission(key, permission, max(now, state.GetTimestamp())+2*permissionCacheDuration.Microseconds()) {
+	if s.copies.HasPermission(state, key, permission, max(now, state.GetTimestamp())+2*permissionCacheDuration.Microseconds()) {
 		s.permissions.Load().Store(cacheKey, validUntil)
 		return true
 	}
-	return state.HasPermission(key, permission, now)
+	return s.copies.HasPermission(state, key, permission, now)
 }
 
 // ListGrants returns the positions of the unpruned grants that key holds with permission.
@@ -149,6 +149,9 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	query, err := writerstate.NewQuery(s.applier.GetVerifier(), key, request)
 	if err == nil {
 		query.AddPooledRevocations(s.applier.GetVerifier(), s.env.Revocations.ListRevocationsOf)
+		if key == caller.PublicKey {
+			query.SuspendGrants(func(position uint64) *entry.Error { return s.copies.CheckGrant(s.applier.GetVerifier(), position) })
+		}
 	}
 	s.verifierMutex.Unlock()
 	if err != nil {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
@@ -64,6 +65,7 @@ func (s *Runner) compareCopies(ctx context.Context) error {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	s.copies.RecordComparison(comparison, missed)
+	s.permissions.Store(&sync.Map{})
 	s.updateCopyProblem()
 	return nil
 }

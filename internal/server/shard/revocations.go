@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -130,7 +131,7 @@ func (t *commitTarget) AwaitsRevocations() bool {
 
 // CheckPooledRevocations implements commit.Target.
 func (t *commitTarget) CheckPooledRevocations(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
-	return t.env.Revocations.CheckAdmission(state, prepared, timestamp)
+	return cmp.Or(t.copies.CheckAdmission(state, &prepared.Entry), t.env.Revocations.CheckAdmission(state, prepared, timestamp))
 }
 
 // GetRegistryID implements commit.Target.

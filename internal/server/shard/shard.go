@@ -25,6 +25,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
@@ -95,8 +96,8 @@ type Environment struct {
 	FetchInheritance func(ctx context.Context, port registry.ShardDefinition, knownState []byte) (verifier.InheritanceSource, error)
 	// BuildBackfill returns the next backfill entries of a shard.
 	BuildBackfill func(context.Context, entry.ShardName) ([][]byte, error)
-	// FindMissedCopies maps the position of each live flattened copy of a shard that the revocations missed to the revoked key.
-	FindMissedCopies func(context.Context, entry.ShardName, []*verifier.Revocation) (map[uint64]entry.PublicKey, error)
+	// FindMissedCopies returns the live flattened copies of a shard that the revocations missed.
+	FindMissedCopies func(context.Context, entry.ShardName, []*verifier.Revocation) (keyhistory.MissedCopies, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
 	ObserveStages func(*commit.StageTimes)
 	// CompactCopies removes a shard's erased content from the node's caches and snapshots.

@@ -1,0 +1,134 @@
+package keyhistory
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
+)
+
+// MissedCopy describes a live flattened copy that a revocation was meant to end.
+type MissedCopy struct {
+	RevokedKey entry.PublicKey
+	// IsAuthorized reports that the revocation's signer was an ancestor of both the copy and its original. Otherwise
+	// one of the two shards has another key for it, so the signer may be a thief.
+	IsAuthorized bool
+}
+
+// MissedCopies has a shard's missed copies by position.
+type MissedCopies map[uint64]MissedCopy
+
+// Merge adds other to m. An authorized revocation takes precedence.
+func (m MissedCopies) Merge(other MissedCopies) {
+	for position, missed := range other {
+		m.add(position, missed)
+	}
+}
+
+func (m MissedCopies) add(position uint64, missed MissedCopy) {
+	if !m[position].IsAuthorized {
+		m[position] = missed
+	}
+}
+
+// FindMissedCopies returns the live flattened copies in state, whose history is h, that revocations were meant to end
+// by the rotations in the shard with sourceState. It judges each revocation by the grants and keys at its own position,
+// so later entries do not change the result.
+func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceHistory History, revocations []*verifier.Revocation) MissedCopies {
+	byKey := map[entry.PublicKey][]*verifier.Revocation{}
+	for _, revocation := range revocations {
+		key := revocation.PublicKey
+		byKey[key] = append(byKey[key], revocation)
+	}
+	originals, bySubject := make([]Original, 0, len(sourceHistory)), map[string][]*Grant{}
+	for _, grant := range sourceHistory {
+		originals, bySubject[grant.Subject] = append(originals, Original{Grant: grant, shard: sourceState.GetShardName()}), append(bySubject[grant.Subject], grant)
+	}
+	destination, source := timeline{state, h}, timeline{sourceState, sourceHistory}
+	recorded, missed := state.GetRevocations(), MissedCopies{}
+	for grant, matches := range h.matchCopies(state, originals) {
+		copied := h[grant.Position]
+		isIssuerKey := func(key entry.PublicKey) bool { return recorded.HasIssuerKey(grant.Position, key) }
+		for _, original := range matches {
+			for _, ancestor := range source.listAncestors(original.Grant) {
+				if !slices.ContainsFunc(ancestor.keys, isIssuerKey) {
+					continue
+				}
+				for index, key := range ancestor.keys {
+					for _, revocation := range byKey[key] {
+						position := source.findEffectivePosition(revocation)
+						if !recorded.WasBelowKey(grant, revocation.Signer) || !ancestor.isControlledBy(key, position) {
+							continue
+						}
+						// The history lacks the revocation's own timestamp. It is at least those of the copy and of the key's assignment.
+						timestamp, holder := max(copied.issuedAt, ancestor.assignments[index].timestamp), original.keys[max(original.countAssignments(position), 1)-1]
+						if !slices.ContainsFunc(bySubject[grant.Subject], func(other *Grant) bool {
+							return other.isHeldBy(holder, position) && !other.IsExpired(timestamp) && source.outlivesRevocation(other, revocation)
+						}) {
+							missed.add(grant.Position, MissedCopy{key, destination.isSignedAbove(copied, revocation) && source.isSignedAbove(ancestor, revocation)})
+						}
+					}
+				}
+			}
+		}
+	}
+	return missed
+}
+
+// timeline answers questions about the earlier states of one shard.
+type timeline struct {
+	state   *verifier.Verifier
+	history History
+}
+
+// listAncestors omits the root keys.
+func (t timeline) listAncestors(grant *Grant) (ancestors []*Grant) {
+	for ancestor := t.history[grant.parent]; ancestor != nil; ancestor = t.history[ancestor.parent] {
+		ancestors = append(ancestors, ancestor)
+	}
+	return ancestors
+}
+
+// findEffectivePosition returns the position at which revocation applies to the shard's grants: its own, or that of an earlier
+// substitute that was reinstated. It is math.MaxUint64 if the shard has neither.
+func (t timeline) findEffectivePosition(revocation *verifier.Revocation) uint64 {
+	recorded, position := t.state.GetRevocations(), uint64(math.MaxUint64)
+	if saved := recorded.GetRevocation(revocation.Digest); saved != nil {
+		position = saved.Position
+	}
+	for _, substitute := range recorded.ListRevocationsOf(entry.GetSubstituteKey(revocation.Digest)) {
+		if substitute.HasReinstaters() {
+			position = min(position, substitute.Position)
+		}
+	}
+	// An inherited revocation has position 0.
+	return max(position, t.state.GetInheritance().OpenedAt)
+}
+
+// isSignedAbove reports whether the shard has accepted revocation, or would, from the holder of an ancestor of grant.
+func (t timeline) isSignedAbove(grant *Grant, revocation *verifier.Revocation) bool {
+	if recorded := t.state.GetRevocations(); recorded.GetRevocation(revocation.Digest) == nil {
+		if decoded, err := entry.Decode(revocation.Data); err != nil || !recorded.HasCurrentSigner(decoded, t.state.GetTimestamp()) {
+			return false
+		}
+	}
+	position := t.findEffectivePosition(revocation)
+	return grant.countAssignments(position) > 0 && (revocation.Signer == entry.PublicKey{} ||
+		slices.ContainsFunc(t.listAncestors(grant), func(ancestor *Grant) bool { return ancestor.isHeldBy(revocation.Signer, position) }))
+}
+
+// outlivesRevocation reports that no entry before revocation has ended grant, and that its key controls neither grant nor an ancestor.
+func (t timeline) outlivesRevocation(grant *Grant, revocation *verifier.Revocation) bool {
+	position := t.findEffectivePosition(revocation)
+	return !slices.ContainsFunc(append(t.listAncestors(grant), grant), func(member *Grant) bool {
+		endsMember := func(earlier *verifier.Revocation) bool {
+			isSelfRevocation := earlier.Signer == earlier.PublicKey && member.isHeldBy(earlier.PublicKey, earlier.Position)
+			return earlier.Position < position && member.isControlledBy(earlier.PublicKey, earlier.Position) && (isSelfRevocation || t.isSignedAbove(member, earlier))
+		}
+		return member.isControlledBy(revocation.PublicKey, position) || member.revokedAt != 0 && member.revokedAt < position ||
+			slices.ContainsFunc(member.keys, func(key entry.PublicKey) bool {
+				return slices.ContainsFunc(t.state.GetRevocations().ListRevocationsOf(key), endsMember)
+			})
+	})
+}

@@ -1,0 +1,108 @@
+package revocations
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+)
+
+// copyModel follows the broker of a copyFixture, whose destination knows none of its rotations. Its rules are:
+//
+//  1. The broker's key controls its grant, and so does each key that it has held since the operator's last rotation.
+//  2. The operator's revocation of a key that controls the grant at that time, live or ended, is meant to end the copy,
+//     unless the scanner has a live grant from another issuer in the source at that time.
+//  3. Exactly such a copy is reported and suspended. No later entry of either shard changes that, and no restart does.
+type copyModel struct {
+	*copyFixture
+	random          *rand.Rand
+	controllingKeys map[entry.PublicKey]bool
+	// unliftedRevocations has those that bar their key in the source.
+	unliftedRevocations map[entry.PublicKey][]*entry.Entry
+	heldKeys            map[entry.PublicKey]bool
+	// rival is the other issuer of the scanner in the source, or nil.
+	rival         *logtest.Writer
+	isBrokerLive  bool
+	isCopyRevoked bool
+}
+
+func (m *copyModel) reinstateKey(key entry.PublicKey) {
+	for _, revocation := range m.unliftedRevocations[key] {
+		m.source.Admin.Reinstate(revocation)
+	}
+	delete(m.unliftedRevocations, key)
+}
+
+func (m *copyModel) runStep(step int) {
+	signer := logtest.NewSigner(fmt.Sprint("successor ", m.random.IntN(5)))
+	key := signer.GetPublicKey()
+	switch operation := m.random.IntN(16); {
+	case operation < 5 && m.isBrokerLive && !m.heldKeys[key]:
+		m.reinstateKey(key)
+		if operation < 3 {
+			m.broker.Rotate(m.broker, signer)
+		} else {
+			m.source.Admin.Rotate(m.broker, signer)
+			clear(m.controllingKeys)
+		}
+		m.heldKeys[key], m.controllingKeys[key] = true, true
+	case operation < 8:
+		revocation := m.revokeInSource(key)
+		m.destination.AppendData(revocation.Encode())
+		m.unliftedRevocations[key] = append(m.unliftedRevocations[key], revocation)
+		if m.controllingKeys[key] {
+			m.isBrokerLive, m.isCopyRevoked = false, m.isCopyRevoked || m.rival == nil
+		}
+	case operation < 9 && m.isBrokerLive:
+		m.source.Admin.Revoke(m.broker)
+		m.isBrokerLive = false
+	case operation < 10:
+		m.reinstateKey(key)
+		m.source.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: key, Subject: "broker", Permissions: entry.PermissionGrant, Depth: 1}})
+	case operation < 12 && m.rival == nil:
+		m.rival = m.source.Admin.Delegate(entry.Grant{Subject: fmt.Sprint("rival ", step), Permissions: entry.PermissionGrant | entry.PermissionAppend, Depth: 1})
+		m.rival.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
+	case operation < 13 && m.rival != nil:
+		if step%2 == 0 {
+			m.source.Admin.Revoke(m.rival)
+		} else {
+			m.revokeInSource(m.rival.GetPublicKey())
+		}
+		m.rival = nil
+	case operation < 15:
+		successor := logtest.NewSigner(fmt.Sprint("operator ", step))
+		m.source.Admin.Rotate(m.source.Admin, successor)
+		m.destination.Admin.Rotate(m.destination.Admin, successor)
+	default:
+		m.source.AppendCheckpoint()
+		m.destination.AppendCheckpoint()
+	}
+}
+
+func TestMissedCopiesMatchTheModelAtEveryRestart(t *testing.T) {
+	outcomeCounts := map[[2]bool]int{}
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			m := &copyModel{
+				copyFixture: newCopyFixture(t), random: rand.New(rand.NewPCG(seed, 0)), isBrokerLive: true,
+				controllingKeys: map[entry.PublicKey]bool{}, unliftedRevocations: map[entry.PublicKey][]*entry.Entry{}, heldKeys: map[entry.PublicKey]bool{},
+			}
+			running := NewCopyTracker(m.pool)
+			for step := range 25 {
+				m.runStep(step)
+				for name, tracker := range map[string]*CopyTracker{"running": running, "restarted": NewCopyTracker(m.pool)} {
+					isReported := m.compareCopies(tracker) != nil
+					if isSuspended := m.isCopySuspended(tracker); isReported != m.isCopyRevoked || isSuspended != m.isCopyRevoked {
+						t.Fatalf("after step %d a %s replica has isReported %t and isSuspended %t, expected %t", step, name, isReported, isSuspended, m.isCopyRevoked)
+					}
+				}
+				outcomeCounts[[2]bool{m.isBrokerLive, m.isCopyRevoked}]++
+			}
+		})
+	}
+	if !t.Failed() && len(outcomeCounts) != 3 {
+		t.Fatalf("outcomeCounts is %v, expected a live broker, and an ended one with a valid and with a revoked copy", outcomeCounts)
+	}
+}

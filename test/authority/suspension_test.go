@@ -1,0 +1,44 @@
+package authority
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestMissedFlattenedCopyNeitherReadsNorAppendsAndHidesNoOtherGrant(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.issueGrant("admin", "nl/rtm", "broker", "append,read,grant")
+	f.issueGrant("broker", "nl/rtm", "scanner", "append,read")
+	copyPosition := f.issueGrant("admin", "nl", "scanner", "append,read")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.runAs("broker", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.runAs("scanner", "read", "nl").RequireExitCode(t, 0)
+	scanner := testutil.Must(f.Client.WithKey(f.getSigner("scanner")))
+
+	f.revokeDuringOutage(spare, "successor")
+	harness.WaitUntil(t, "status names a live copy", func() bool { return strings.Contains(f.Run("", "status").Stdout, "are live flattened copies") })
+	f.requireRefusal(string(entry.CodeGrantRevoked), "scanner", "append", "nl")
+	if result := f.runAs("scanner", "read", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, string(entry.CodePermissionDenied)) {
+		t.Fatalf("expected permission_denied: %s", result)
+	}
+
+	// A thief need not ask for its writer state.
+	ctx := harness.NewContext(t)
+	signed := entry.Entry{Kind: entry.KindEvents, Grant: copyPosition, Sequence: 1}
+	signed.Sign(testutil.Must(f.Client.GetShardID(ctx, "nl")), f.getSigner("scanner"))
+	submitted := make(chan client.Result, 1)
+	go func() { submitted <- scanner.Submit(ctx, "nl", signed.Encode())[0] }()
+
+	if direct := f.issueGrant("admin", "nl", "scanner", "append"); f.appendEvent("scanner", "nl") != direct {
+		t.Fatalf("the scanner did not sign under its new grant %d", direct)
+	}
+	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(copyPosition))
+	testutil.RequireCode(t, (<-submitted).Err, entry.CodeGrantRevoked)
+	f.MustRun("", "status", "--wait")
+}
