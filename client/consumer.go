@@ -42,6 +42,9 @@ type ConsumerOptions struct {
 	// KnownHead is a verified head of the shard, such as a result of GetHead. The Consumer returns no
 	// record of a history that contradicts it.
 	KnownHead proof.Head
+	// MinSourcePosition skips each replica or relay that has not reached it, and so may still serve
+	// content that a tombstone up to that position erases.
+	MinSourcePosition uint64
 	// OnAlarm is called, possibly from several goroutines, for each alarm after it is logged.
 	OnAlarm func(Alarm)
 }

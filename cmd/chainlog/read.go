@@ -11,10 +11,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -98,6 +94,10 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		if err != nil {
 			return err
 		}
+		// An operator may read the old records of a named replica that lags.
+		if options.node == "" || options.to == 0 || options.minPosition > 0 {
+			consumerOptions.MinSourcePosition = head.Size
+		}
 		if consumerOptions.KnownHead = head; !options.isFollowing {
 			if to = min(to, head.Size); from > to && options.after.Position != 0 {
 				return app.logClient.CheckCursor(ctx, shard, options.after)
@@ -106,9 +106,6 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 			}
 			total = int64(to - from + 1)
 		}
-	}
-	if options.node != "" && options.to == 0 && !options.isFollowing {
-		app.waitForNodeHead(ctx, shard, options.node, to)
 	}
 	consumer, err := app.logClient.NewConsumer(ctx, shard, consumerOptions)
 	if err != nil {
@@ -141,25 +138,6 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		_ = bar.Add(len(records))
 	}
 	return nil
-}
-
-// waitForNodeHead waits up to --timeout until the named node has a head of minSize. Before that, its pages may
-// hold content that a tombstone up to minSize erases. The following read reports any failure of the node.
-func (app *application) waitForNodeHead(ctx context.Context, shard entry.ShardName, nodeName string, minSize uint64) {
-	ctx, cancel := app.withTimeout(ctx)
-	defer cancel()
-	endpoints, err := app.logClient.ListEndpoints(ctx, shard)
-	index := slices.IndexFunc(endpoints, func(endpoint client.Endpoint) bool { return endpoint.Node.Name == nodeName })
-	if err != nil || index < 0 {
-		return
-	}
-	service := transport.NewReadClient(endpoints[index].HTTPClient, endpoints[index].URL)
-	for delays := (retry.Backoff{}); ctx.Err() == nil; wait.Sleep(ctx, delays.GetNextDelay(nil)) {
-		_, err := transport.Call(ctx, service.GetHead, &api.GetHeadRequest{Shard: string(shard), MinPosition: minSize})
-		if err == nil || !retry.IsRetriable(retry.ConvertError(err).Code) {
-			return
-		}
-	}
 }
 
 // readNextBatch waits for ever if isFollowing, and otherwise until the consumer has made no

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"crypto/rand"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,4 +32,24 @@ func TestReadWaitsOnlyWhileAPageArrives(t *testing.T) {
 	}
 	_, err := app.readNextBatch(t.Context(), consumer, false)
 	testutil.RequireCode(t, err, entry.CodeTimeout)
+}
+
+func TestReadTakesNoPageFromAReplicaThatLacksATombstone(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.Start(t, 3)
+	reader := cluster.Log.AddWriter("reader", entry.PermissionRead)
+	position := cluster.Log.Admin.AppendEvent("scan", "person", "SECRET")
+	cluster.Nodes[1].SetBehavior(fakecluster.Behavior{Log: cluster.Log.Fork(position), IsIsolated: true})
+	tombstone := cluster.Log.Admin.EraseKey("person")
+	cluster.Log.Compact()
+	logClient := cluster.NewClient(reader.Signers[0])
+	// Each read tries the followers in random order.
+	for len(cluster.Nodes[1].ListTailRequests()) == 0 {
+		var output strings.Builder
+		app := &application{timeout: time.Minute, logClient: logClient, stdout: bufio.NewWriter(&output), isOutputTerminal: true}
+		testutil.RequireNoError(t, app.readShard(t.Context(), "nl/rtm", readOptions{from: position, to: position, minPosition: tombstone}))
+		if !strings.Contains(output.String(), "scan") || strings.Contains(output.String(), "SECRET") {
+			t.Fatalf("the output is %q, expected the event's stub", output.String())
+		}
+	}
 }

@@ -91,7 +91,6 @@ func (s *pageStream) sendRedirect(ctx context.Context, relays []*api.Relay) erro
 // sendUntilNextMode returns a nil mode when the stream ends. The interval of statuses doubles while the feed is idle.
 func (s *pageStream) sendUntilNextMode(ctx context.Context, mode *api.TailMode, modes <-chan *api.TailMode) (*api.TailMode, error) {
 	s.next.Store(max(mode.FromPosition, entry.GenesisPosition))
-	s.staleThrough = s.feed.getCounters().tombstonePosition
 	event, statusTimer := &s.feed.changedWithoutStripes, time.NewTimer(0)
 	defer statusTimer.Stop()
 	if !mode.ReceivesStripes {
@@ -100,7 +99,12 @@ func (s *pageStream) sendUntilNextMode(ctx context.Context, mode *api.TailMode, 
 	var statusTime time.Time
 	var statusPosition uint64
 	for interval := time.Duration(0); ; {
-		changed, position := event.GetChannel(), s.feed.getCounters().position
+		changed, current := event.GetChannel(), s.feed.getCounters()
+		position := current.position
+		if statusTime.IsZero() {
+			// No page has content that a tombstone up to the first status's position erases.
+			s.staleThrough = current.tombstonePosition
+		}
 		// The first status precedes all pages, because the stream may be redirected instead.
 		hasPages := s.next.Load() <= position && !statusTime.IsZero()
 		var status *api.TailStatus

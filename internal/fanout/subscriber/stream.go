@@ -103,6 +103,9 @@ func (s *pageStream) readFrame() error {
 	case transport.FrameTailStatus:
 		var status api.TailStatus
 		err := transport.DecodeFrame(payload, &status)
+		if minPosition := s.options.MinSourcePosition; err == nil && status.Position < minPosition {
+			return entry.Errorf(entry.CodePositionNotReached, "source %s is at position %d of shard %s, expected at least %d", s.name, status.Position, s.options.Shard, minPosition)
+		}
 		interval := time.Duration(status.IntervalMilliseconds) * time.Millisecond
 		s.idle.timeout = s.getSilenceTimeout(interval)
 		s.stripes.announcePosition(status.Position)

@@ -35,6 +35,8 @@ type Options struct {
 	Shard entry.ShardName
 	// Position is the last one that the caller has.
 	Position uint64
+	// MinSourcePosition fails the stream of a source that has not reached it, before its first page.
+	MinSourcePosition uint64
 	// ListReplicas returns the replicas to read from, the preferred one first. An error stops the Subscriber.
 	ListReplicas func(ctx context.Context) ([]Source, error)
 	// IsPinned keeps the Subscriber on those replicas, without redirects and stripes.
