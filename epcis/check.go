@@ -116,7 +116,9 @@ func checkPayload(logType string, payload []byte) error {
 	holder := jsonscan.GetString(event["holder"])
 	isPacking, packingErr := event.checkPacking()
 	isHandOver, handOverErr := event.checkHandOver()
-	if err := cmp.Or(CheckKey([]byte(holder)), packingErr, handOverErr); err != nil {
+	if err := cmp.Or(CheckKey([]byte(holder)), packingErr, handOverErr, event.checkPackingCase()); err != nil {
+		return err
+	} else if err := event.checkHandOverCase(); err != nil && holder == "" {
 		return err
 	}
 	isRead, isFinal := isPacking || isHandOver || holder != "", slices.Contains(finalSteps, logType)
@@ -192,13 +194,34 @@ func (event members) checkPacking() (isPacking bool, _ error) {
 		event.checkList("childEPCs", func(element gjson.Result) error { return checkIdentifier("an element of childEPCs", element) }),
 		event.checkList("childQuantityList", func(element gjson.Result) error {
 			class := mapMembers(element)
-			if _, isAmount := parseAmount(class["quantity"]); class["quantity"].Exists() && !isAmount {
+			if amount, isAmount := parseAmount(class["quantity"]); class["quantity"].Exists() && !isAmount {
 				return newMemberError("a quantity in childQuantityList", class["quantity"], "a number from 0")
+			} else if isAmount && amount == 0 && action != "DELETE" {
+				// The rules read it as an unknown amount.
+				return newMemberError("a quantity in childQuantityList", class["quantity"], "a number above 0, or none if it is unknown")
 			} else if unit := class["uom"]; unit.Exists() && unit.Type != gjson.String {
 				return newMemberError("a uom in childQuantityList", unit, "a string")
 			}
 			return cmp.Or(class.checkSpelling("quantity", "uom"), checkIdentifier("an epcClass in childQuantityList", class["epcClass"]))
-		}))
+		}),
+		event.checkUnits(action))
+}
+
+// checkUnits fails if childQuantityList has one class in several units, of which the rules read at most one.
+func (event members) checkUnits(action string) error {
+	units := map[string]Quantity{}
+	for _, element := range event["childQuantityList"].Array() {
+		class, unit := NormalizeIdentifier(jsonscan.GetMemberString(element, "epcClass")), parseQuantity(element)
+		// A packing without a quantity makes every amount unknown.
+		if unit.Amount = 0; !unit.HasAmount && action != "DELETE" {
+			continue
+		}
+		if earlier, isListed := units[class]; isListed && earlier != unit {
+			return fmt.Errorf("childQuantityList has the class %.200q in several units; expected one event for each uom", class)
+		}
+		units[class] = unit
+	}
+	return nil
 }
 
 func (event members) checkHandOver() (isHandOver bool, _ error) {

@@ -124,11 +124,14 @@ function isEventTime(text: string): boolean {
   return year !== undefined && new Date(`${year}-${month ?? ""}-${day ?? ""}`).getUTCDate() === Number(day);
 }
 
-function findClassProblem(element: unknown): string | undefined {
+function findClassProblem(element: unknown, action: unknown): string | undefined {
   const { quantity, uom, epcClass } = getMembers(element);
   const isAmount = typeof quantity === "number" ? quantity >= 0 : /^\d+(?:\.\d+)?$/.test(getString(quantity));
   if (isPresent(quantity) && !isAmount)
     return describeMember("a quantity in childQuantityList", quantity, "a number from 0");
+  // The rules read it as an unknown amount.
+  if (isAmount && Number(quantity) === 0 && action !== "DELETE")
+    return describeMember("a quantity in childQuantityList", quantity, "a number above 0, or none if it is unknown");
   if (isPresent(uom) && typeof uom !== "string") return describeMember("a uom in childQuantityList", uom, "a string");
   return (
     findSpellingProblem(getMembers(element), "quantity", "uom") ??
@@ -147,8 +150,68 @@ function findPackingProblem(event: Members): string | undefined {
   return (
     findIdentifierProblem("parentID", parentID) ??
     findListProblem(event, "childEPCs", (element) => findIdentifierProblem("an element of childEPCs", element)) ??
-    findListProblem(event, "childQuantityList", findClassProblem)
+    findListProblem(event, "childQuantityList", (element) => findClassProblem(element, action)) ??
+    findUnitsProblem(event)
   );
+}
+
+/** The rules read at most one unit of each class. */
+function findUnitsProblem({ action, childQuantityList }: Members): string | undefined {
+  const units = new Map<string, string | undefined>();
+  for (const element of Array.isArray(childQuantityList) ? childQuantityList : []) {
+    const { quantity, uom, epcClass } = getMembers(element);
+    // A packing without a quantity makes every amount unknown.
+    if (!isPresent(quantity) && action !== "DELETE") continue;
+    const key = normalizeKey(getString(epcClass)).toString();
+    const unit = isPresent(quantity) ? getString(uom) : undefined;
+    if (units.has(key) && units.get(key) !== unit)
+      return `childQuantityList has the class ${JSON.stringify(key)} in several units; expected one event for each uom`;
+    units.set(key, unit);
+  }
+  return undefined;
+}
+
+/** Returns the member `name`, or else one that differs from it only in case, with its spelling problem. */
+function findInAnyCase(members: Members, name: string): { value?: unknown; problem?: string | undefined } {
+  if (isPresent(members[name])) return { value: members[name] };
+  const found = Object.entries(members).find(
+    ([actual, value]) => actual.toLowerCase() === name.toLowerCase() && isPresent(value),
+  );
+  return { value: found?.[1], problem: findSpellingProblem(members, name) };
+}
+
+function normalizeTermInAnyCase(value: unknown): string {
+  return getString(value).replace(new RegExp(TERM_PREFIX_PATTERN, "i"), "").toLowerCase();
+}
+
+function findTermCaseProblem(name: string, value: unknown): string | undefined {
+  const expected = normalizeTermInAnyCase(value);
+  const isExact = getString(value).replace(TERM_PREFIX_PATTERN, "") === expected;
+  return isExact ? undefined : describeMember(name, value, `"${expected}"`);
+}
+
+/** Describes a payload that would be a packing, but for the case of a name or of its type. */
+function findPackingCaseProblem(event: Members): string | undefined {
+  const type = findInAnyCase(event, "type");
+  const parent = findInAnyCase(event, "parentID");
+  const expected = ["AggregationEvent", "AssociationEvent"].find(
+    (name) => name.toLowerCase() === getString(type.value).toLowerCase(),
+  );
+  if (expected === undefined || !isPresent(parent.value)) return undefined;
+  if (type.value !== expected) return describeMember("type", type.value, `"${expected}"`);
+  return type.problem ?? parent.problem;
+}
+
+/** Describes a payload that would be a hand-over, but for the case of a name or of a term. */
+function findHandOverCaseProblem(event: Members): string | undefined {
+  const step = findInAnyCase(event, "bizStep");
+  const role = HOLDER_ROLES.get(normalizeTermInAnyCase(step.value));
+  const parties = role === undefined ? undefined : findInAnyCase(event, `${role}List`).value;
+  const partyType = (Array.isArray(parties) ? parties : [])
+    .map((party) => findInAnyCase(getMembers(party), "type").value)
+    .find((type) => normalizeTermInAnyCase(type) === "possessing_party");
+  if (partyType === undefined) return undefined;
+  return step.problem ?? findTermCaseProblem("bizStep", step.value) ?? findTermCaseProblem("a party's type", partyType);
 }
 
 function isPossessingParty(element: unknown): boolean {
@@ -192,7 +255,9 @@ function findPayloadProblem(logType: string, event: Members): string | undefined
   const problem =
     findKeyProblem(holder) ??
     (isPacking ? findPackingProblem(event) : undefined) ??
-    (role === undefined ? undefined : findHandOverProblem(event, role));
+    (role === undefined ? undefined : findHandOverProblem(event, role)) ??
+    findPackingCaseProblem(event) ??
+    (holder === "" ? findHandOverCaseProblem(event) : undefined);
   if (problem !== undefined) return problem;
   const parties = role === undefined ? undefined : event[`${role}List`];
   const isHandOver = Array.isArray(parties) && parties.some(isPossessingParty);

@@ -1,0 +1,13 @@
+# A hand-over or packing with a term in another case was ignored
+
+**Found by** an independent model-run test of the consumers' commands, on real processes.
+
+**Symptom.** `"bizStep":"RECEIVING"`, `"type":"POSSESSING_PARTY"`, `"type":"aggregationEvent"` or the name `Type` was saved without effect. `get` kept the former holder, or showed no hold of the container.
+
+**Cause.** The writers' check recognized a hand-over or packing by the same exact names and terms as the rules, so it took these for other JSON.
+
+**Fix.** Go and TypeScript refuse a payload that would be one but for the case of its step, its party's type, its `type`, or the names `bizStep`, `type` and `parentID`. Stored events are read as before.
+
+**Tests.** The shared vectors, in `TestCheckOfEventsMatchesTheSharedVectors` and `payload.test.ts`.
+
+**Cost.** Such a payload gets `invalid_argument`.
