@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
+	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 )
 
 // ResolveHold applies to a row's open hold the releases within bounds that went to other rows: those of the identifier's
@@ -51,6 +52,12 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 	if err != nil {
 		return hold, true, err
 	}
+	var isOverflow map[entry.Target]bool
+	if hold.Name == rules.OverflowHoldName {
+		if isOverflow, err = c.findOverflowEvents(ctx, hold.Shard, entry.HashKey(shardID, []byte(hold.Key)), bounds[hold.Shard]); err != nil {
+			return hold, true, err
+		}
+	}
 	// openings are the entries that opened the hold since its shard's last release.
 	keyHash, openings := entry.HashKey(shardID, []byte(hold.Key)), []rules.Hold{hold}
 	for event, err := range c.ReadMergedHistory(ctx, map[entry.ShardName]Query{hold.Shard: holdQuery}, hold.Key) {
@@ -59,6 +66,9 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 		}
 		content := &event.Entry.Events[event.Index]
 		name, change := rules.ParseHoldType(content.Type)
+		if isOverflow[entry.Target{KeyHash: content.KeyHash, Position: event.Position, Index: event.Index}] {
+			name = rules.OverflowHoldName
+		}
 		switch {
 		case name != hold.Name:
 		case change == rules.HoldReleased:
@@ -77,6 +87,28 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 		return hold, false, nil
 	}
 	return openings[0], true, nil
+}
+
+// findOverflowEvents returns the events of keyHash up to bound.To that count for rules.OverflowHoldName. That depends on all its earlier holds.
+func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, keyHash entry.KeyHash, bound Query) (map[entry.Target]bool, error) {
+	var openNames []string
+	isOverflow, getName := map[entry.Target]bool{}, func(name string) string { return name }
+	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{keyHash}, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
+		if err != nil {
+			return nil, err
+		}
+		if tombstone := record.Entry.Tombstone; tombstone != nil && slices.Contains(tombstone.Targets, entry.Target{KeyHash: keyHash}) {
+			openNames = nil
+		}
+		for index, event := range record.Entry.Events {
+			if name, change := holdtype.ParseType(event.Type); event.KeyHash == keyHash {
+				if openNames, name = holdtype.ApplyChange(openNames, name, change, getName, getName); name == rules.OverflowHoldName {
+					isOverflow[entry.Target{KeyHash: keyHash, Position: record.Position, Index: index}] = true
+				}
+			}
+		}
+	}
+	return isOverflow, nil
 }
 
 // listReleasedCutoffs returns those of cutoffs whose port has a release of hold within bounds.

@@ -13,4 +13,3 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Relays | A relay that has applied a tombstone may pass on a chunk that it has just fetched from a replica that has not. That replica would send the same rows to the same reader, within `max_staleness`. |
 | Refills | Seen three times: over 600 kbit/s from each peer, an emptied node had completed no shard of 22 MB after 300 s and 44 MB. That may be only the [cost of asking several peers](bugs/catch-up-stayed-with-a-slow-source.md). |
 | Object store | Seen in one campaign: a node logged "no valid copy of an evicted segment" 28 and 51 s after the store had stopped serving wrong bytes. It cleared by itself. |
-| Custody | Seen in two campaigns with an upgrade, whose histories were not kept: `get` showed no hold after a port's events were erased, where the checker expected the country's hold to return. A port's erased release does keep lifting that hold, as in 9733fbdfae7e, which may explain it. |

@@ -1,6 +1,6 @@
 # An erased release counted in some queries only
 
-**Found by** an independent model-run campaign, whose checker expected a country's hold to return after `erase --port-only --key` of the port that had released it. The custody rules did not say.
+**Found by** an independent model-run campaign, whose checker expected a country's hold to return after `erase --port-only --key` of the port that had released it. The custody rules did not say. A kept history of that campaign has no violation under the rule below.
 
 **The rule.** Within one row no erasure reopens a hold: a release's stub keeps its type, and the erasure of the whole key removes the hold with it. So a release counts after any erasure, also for another row's hold.
 The opposite rule was considered. It would put shipments that customs has released on hold at an upgrade, and let a key with only `erase` withdraw an authority's release. So the port's answer was right, and stays.
