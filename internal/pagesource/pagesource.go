@@ -20,6 +20,8 @@ type Replicas struct {
 	Shard  entry.ShardName
 	// Logger is told of each replica whose records do not verify.
 	Logger *slog.Logger
+	// MinPosition is what a replica must have reached, so that no page has content that a tombstone up to it erases.
+	MinPosition uint64
 
 	// pageBytes is the requested size of a page. 0 selects the server's default.
 	pageBytes uint32
@@ -70,7 +72,7 @@ func (r Replicas) fetchPage(ctx context.Context, from, to uint64, faultyNodes []
 		if slices.Contains(faultyNodes, endpoint.Node.Name) {
 			return nodePage{}, entry.Errorf(entry.CodeChainMismatch, "its page from position %d did not verify", from)
 		}
-		request := &api.ReadRequest{Shard: string(r.Shard), FromPosition: from, ToPosition: to, MinPosition: to, MaxBytes: r.pageBytes}
+		request := &api.ReadRequest{Shard: string(r.Shard), FromPosition: from, ToPosition: to, MinPosition: max(to, r.MinPosition), MaxBytes: r.pageBytes}
 		message, release, err := transport.ReadPage(ctx, endpoint.HTTPClient, endpoint.URL, request)
 		if err != nil {
 			return nodePage{}, err

@@ -10,6 +10,8 @@
 A feed takes the position of that status and its last tombstone in one read, so no cached page is older. The size of a page's head cannot decide, since a current replica also serves cached pages under earlier heads.
 `KnownHead` does not imply the option, because a view must be able to read from a relay that trails it.
 
-**Test.** `TestReadTakesNoPageFromAReplicaThatLacksATombstone`.
+`audit` and `export` had the same mistake: a replica only had to have the requested range. It must now have reached their head.
+
+**Tests.** `TestReadTakesNoPageFromAReplicaThatLacksATombstone` and `TestAuditTakesNoPageFromAReplicaThatLacksATombstone`.
 
 **Cost.** One more connection if the first follower trails the head. `read --node --to` without `--min-position` still reads a lagging replica.

@@ -41,6 +41,8 @@ type ClusterSource struct {
 
 	// lacksMajority is whether the last result of GetHead was unconfirmed.
 	lacksMajority atomic.Bool
+	// headSize is that of the last result of GetHead.
+	headSize atomic.Uint64
 }
 
 // callReplicas is client.CallReplicas for the read service. call also gets the node's name.
@@ -58,6 +60,9 @@ const maxCosignatureAge = 10 * time.Minute
 // operator could hide a rewritten suffix behind an old cosigned head.
 func (s *ClusterSource) GetHead(ctx context.Context) (proof.Head, error) {
 	head, err := s.getLatestHead(ctx)
+	if err == nil {
+		s.headSize.Store(head.Size)
+	}
 	if err != nil || s.Trust.WitnessPolicy.MinCount == 0 {
 		return head, err
 	}
@@ -146,7 +151,7 @@ func (s *ClusterSource) ReadPage(ctx context.Context, from, to uint64, accept fu
 }
 
 func (s *ClusterSource) getReplicas() pagesource.Replicas {
-	return pagesource.Replicas{Client: s.Client, Shard: s.Shard, Logger: s.Logger}
+	return pagesource.Replicas{Client: s.Client, Shard: s.Shard, Logger: s.Logger, MinPosition: s.headSize.Load()}
 }
 
 // GetRecord implements Source. It replaces a replica whose record has a stub that no tombstone covers.

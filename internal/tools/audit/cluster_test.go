@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -105,4 +106,25 @@ func TestOnlyAConfirmedHeadShowsThatTheLogEndsBeforeAKeptOne(t *testing.T) {
 	longer.Admin.AppendEvent("scan", "key", "lost")
 	options.KeptHeads[0] = longer.GetHead()
 	testutil.RequireCode(t, runAudit(t, source, options).GetError(), entry.CodeTruncated)
+}
+
+func TestAuditTakesNoPageFromAReplicaThatLacksATombstone(t *testing.T) {
+	cluster, source, _ := startCluster(t, time.Minute)
+	lagging := cluster.Log.Fork(cluster.Log.GetPosition())
+	cluster.Log.Admin.EraseKey("key")
+	cluster.Log.Compact()
+	testutil.Must(source.GetHead(t.Context()))
+	requireErased := func(page audit.Page) error {
+		if bytes.Contains(page.Records, []byte("original")) {
+			t.Error("the page has the erased payload")
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, source.ReadPage(t.Context(), 3, 3, requireErased))
+	cluster.SetBehavior(fakecluster.Behavior{Log: lagging})
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if err := source.ReadPage(ctx, 3, 3, requireErased); err == nil {
+		t.Error("ReadPage has accepted the page of a lagging replica")
+	}
 }
