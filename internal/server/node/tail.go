@@ -39,7 +39,15 @@ func (n *Node) newTailRegistry(name entry.ShardName) *archive.Registry {
 		return nil
 	}
 	state := n.registry.GetVersion().State
+	definition, _ := state.GetShard(name)
 	return &archive.Registry{
+		CreatedAt: definition.CreatedAt, Store: n.registry.GetStore(),
+		GetHead: func() (uint64, []byte) {
+			if version := n.registry.GetVersion(); n.checkAllowlistIsKnown() == nil {
+				return version.Size, version.Note
+			}
+			return 0, nil
+		},
 		Name: state.GetName(), ID: getRegistryID(state), GetChainHash: n.registry.GetStore().GetChainHash,
 		GetPosition: func() uint64 { return n.registry.GetVersion().GetPosition() },
 		FindUploaders: func() *archive.UploaderGroup {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -92,4 +93,37 @@ func TestSegmentsAndTombstonesWaitForTheStoredRegistry(t *testing.T) {
 			t.Errorf("%s did not wait for the registry: %v", name, err)
 		}
 	}
+}
+
+// uploadNewPort stores the registry of stored. It then uploads a port of country from a node that has only a copy of the registry.
+func uploadNewPort(t *testing.T, stored *logtest.Log, country *logtest.Country) (port *logtest.Log, bucket objectstore.Bucket, earlierNames []string) {
+	bucket = archiveHistory(t, uploadHistories(t), stored)
+	earlierNames = listObjectNames(t, bucket, "tails/nl._registry")
+	port = appendEventsThrough(country.CreateShard("nl/ams"), 3)
+	registry, head := country.Registry, country.Registry.GetHead()
+	copied := startRestoredNode(t, registry, head.Size, bucket).shard
+	owner := startArchivingNodeWithRegistry(t, port, bucket, &archive.Registry{
+		Name: registry.Name, ID: registry.ID, CreatedAt: head.Size, Store: copied, GetHead: func() (uint64, []byte) { return head.Size, head.Encode() },
+	})
+	owner.storeThrough(port.GetPosition())
+	testutil.RequireNoError(t, owner.uploader.UploadThrough(t.Context(), port.GetPosition()))
+	return port, bucket, earlierNames
+}
+
+func TestFirstChunkOfAPortStoresItsCreation(t *testing.T) {
+	t.Parallel()
+	country := logtest.NewLog(t).Country
+	port, bucket, _ := uploadNewPort(t, country.Registry, country)
+	requireRestore(t, country.Registry, bucket)
+	requireRestore(t, port, bucket)
+}
+
+func TestPortAddsNoChunkToAnotherHistoryOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	country := logtest.NewLog(t).Country
+	port, bucket, earlierNames := uploadNewPort(t, country.BranchRegistry("other.invalid:7400").Registry, country)
+	if names := listObjectNames(t, bucket, "tails/nl._registry"); !slices.Equal(names, earlierNames) {
+		t.Errorf("the stored registry has the chunks %q, expected %q", names, earlierNames)
+	}
+	requireRestore(t, port, bucket)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -22,6 +23,38 @@ type Registry struct {
 	GetChainHash func(position uint64) (entry.Hash, error)
 	// FindUploaders returns those of the node's replica of the registry, or nil.
 	FindUploaders func() *UploaderGroup
+	// CreatedAt is the position of the entry that created the Uploader's shard.
+	CreatedAt uint64
+	// Store has the copy's records. GetHead returns their signed head, or a size of 0 while the node withholds them.
+	Store   *storage.ShardStore
+	GetHead func() (size uint64, note []byte)
+}
+
+// storeCreation uploads the node's registry if the store lacks the shard's creation, without which no chunk of the shard
+// restores. The registry's replicas may be on other nodes, and upload later or never.
+func (u *Uploader) storeCreation(ctx context.Context) error {
+	registry := u.config.Registry
+	if registry == nil || registry.CreatedAt <= entry.GenesisPosition || u.isCreationStored.Load() {
+		return nil
+	}
+	size, note := registry.GetHead()
+	if size < registry.CreatedAt {
+		return nil
+	}
+	// The shard's ownership includes that of the registry, which has no tombstones to confirm.
+	r, err := NewUploader(Config{
+		Location: Location{Bucket: u.config.Bucket, Shard: registry.Name, ShardID: registry.ID}, CheckOwnership: u.config.CheckOwnership, Store: registry.Store,
+		GetHead: func() (uint64, []byte) { return size, note }, ConfirmPosition: func(context.Context) (uint64, error) { return size, nil },
+	}).beginRound(ctx, false)
+	if err != nil {
+		return err
+	}
+	// Only the registry's replicas can tell whether another history or the copy is the abandoned one.
+	if len(r.unknownNames) == 0 && len(r.unreadableNames) == 0 {
+		err = r.appendThrough(ctx, registry.CreatedAt)
+	}
+	u.isCreationStored.Store(r.findStoredPosition() >= registry.CreatedAt)
+	return err
 }
 
 // waitForRegistry returns once the store's registry verifies every head that the replica has verified. A restore has no

@@ -107,6 +107,7 @@ type Uploader struct {
 	uploadSlot, maintenanceSlot *semaphore.Weighted
 	roundCount                  atomic.Uint64
 	isCleanupDue                atomic.Bool
+	isCreationStored            atomic.Bool
 	// mayKeepDeletedObjects is false after a successful erasure, which includes objectstore.Bucket.CheckDeletion.
 	mayKeepDeletedObjects atomic.Bool
 
@@ -413,6 +414,7 @@ func (r *round) uploadThrough(ctx context.Context, position uint64) error {
 		}
 	}
 	var err error
+	_ = r.storeCreation(ctx) // A backup of the registry would still make the chunks usable. Its replicas report a failure.
 	startErr := r.advanceStart(ctx)
 	if !r.isBehindSegments() {
 		err = r.appendThrough(ctx, position)
