@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -68,9 +69,17 @@ func TestRestoreUploadsNoContentWhoseTombstoneFollowsALostSegment(t *testing.T) 
 	})
 	testutil.RequireNoError(t, errors.Join(process.Wipe(), os.RemoveAll(filepath.Join(store, "shards"))))
 	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(process), "--upload-missing").RequireExitCode(t, 0)
-	var err error
-	if _, content := readOnlyObject(t, store); strings.Contains(content, "MARKER-erased") {
-		err = errors.New("the uploaded object has the erased event")
+	if _, content := readOnlyObject(t, store); strings.Contains(content, "MARKER-erased") || !strings.Contains(content, "MARKER-kept") {
+		t.Fatal("the uploaded object has the erased event, or lacks the other one")
 	}
-	testutil.ExpectFailure(t, "has the erased event", err)
+	cluster.MustStart(process)
+	// The gap ends the recovered history, and status names the erasure that it has lost.
+	var acceptance []string
+	harness.WaitUntil(t, "recover offers a position", func() bool {
+		acceptance = regexp.MustCompile(`nl/rtm=\d+`).FindStringSubmatch(cluster.Run("", "recover", "nl/*", "--head", filepath.Join(backup, "heads")).Stderr)
+		return acceptance != nil
+	})
+	cluster.MustRun("", "recover", "nl/*", "--head", filepath.Join(backup, "heads"), "--accept-loss-after", acceptance[0])
+	cluster.MustRun("", "store", "take-over", "nl/*")
+	harness.WaitUntil(t, "status names the erasure", func() bool { return strings.Contains(cluster.Run("", "status", shard).Stdout, "`chainlog erase ") })
 }

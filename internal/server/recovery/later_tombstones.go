@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -9,12 +12,13 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/sealed"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // ReadLaterTombstones passes to add, in order, the verified tombstones with which the history of the object store's owner
-// continues a backup that ends at end, up to its first unusable object. state is the backup's registry. It uses no record of target.
+// continues a backup that ends at end. state is the backup's registry. It uses no record of target.
 func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets []entry.Hash, end *verifier.Verifier, target *storage.ShardStore, add func(position uint64, _ *entry.Tombstone)) error {
 	bucket, name, log := target.GetObjectStore(), end.GetShardName(), target.GetCurrentLog()
 	definition, _ := state.GetShard(state.GetName())
@@ -37,10 +41,13 @@ func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets
 		}
 		return ctx.Err()
 	})
-	if err != nil || len(stored.Histories) == 0 {
+	if err != nil {
 		return err
 	}
 	stored.readOwner(ctx, bucket, state, name)
+	if len(stored.Histories) == 0 {
+		return c.readTombstonesAfterGap(ctx, &stored.StoreContent, end, add)
+	}
 	chosen := chooseHistory(stored.Histories, &stored.StoreContent, c.Request)
 	if chosen.conflict != nil {
 		return nil // The tombstones of an abandoned history erase nothing.
@@ -61,5 +68,66 @@ func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets
 			}
 		}
 	}
-	return nil
+	return c.readTombstonesAfterGap(ctx, &stored.StoreContent, replay, add)
+}
+
+// readTombstonesAfterGap passes to add, in order, the tombstones under a signed head that follow end after a lost object. No hash links
+// them to end, so it passes none if another epoch owns the store, and none that precedes end in time, as an abandoned history does.
+func (c *collector) readTombstonesAfterGap(ctx context.Context, store *StoreContent, end *verifier.Verifier, add func(position uint64, _ *entry.Tombstone)) error {
+	if store.OwnerEpoch != nil && *store.OwnerEpoch != end.GetEpochNumber() {
+		return nil
+	}
+	addTombstone := func(found map[uint64]*entry.Tombstone, record entry.Record) {
+		if header, _ := entry.DecodeHeader(record.Data); header.Kind == entry.KindTombstone && record.Timestamp >= end.GetTimestamp() {
+			if decoded, err := entry.Decode(bytes.Clone(record.Data)); err == nil {
+				found[record.Position] = decoded.Tombstone
+			}
+		}
+	}
+	// A chunk is deleted only after its segment is stored, so this order misses no record of a running owner.
+	tails, _, err := c.getLocation().FindTails(ctx, end.GetPosition(), c.VerifyHead)
+	if err != nil {
+		return err
+	}
+	tombstones, log := map[uint64]*entry.Tombstone{}, c.Store.GetCurrentLog()
+	for _, tail := range tails {
+		for position := tail.GetFirstPosition(); tail.GetFirstPosition() > end.GetPosition()+1 && position <= tail.End.Position; {
+			records, err := batch.PageSource(tail.ReadPage).FetchRecords(ctx, position, tail.End.Position)
+			if err != nil {
+				return err
+			}
+			for _, record := range records {
+				addTombstone(tombstones, record)
+			}
+			position += uint64(len(records))
+		}
+	}
+	objects, err := log.ListObjects(ctx)
+	if err != nil {
+		return err
+	}
+	isRead := map[entry.Hash]bool{}
+	for _, object := range objects {
+		if object.First <= end.GetPosition()+1 || isRead[object.LastChainHash] {
+			continue
+		}
+		found := map[uint64]*entry.Tombstone{}
+		err := c.getLocation().CheckSegmentHead(ctx, log.GetSegmentRange(object.First).To, object.LastChainHash, c.VerifyHead)
+		if err == nil {
+			err = log.ScanObject(ctx, &object, func(_ entry.Hash, records []sealed.Record) error {
+				for _, record := range records {
+					addTombstone(found, record.Record)
+				}
+				return nil
+			})
+		}
+		// A damaged object is a further gap.
+		if isRead[object.LastChainHash] = err == nil; err == nil {
+			maps.Copy(tombstones, found)
+		}
+	}
+	for _, position := range slices.Sorted(maps.Keys(tombstones)) {
+		add(position, tombstones[position])
+	}
+	return ctx.Err()
 }
