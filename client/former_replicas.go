@@ -26,9 +26,13 @@ func (c *Client) mayHaveFormerReplica(ctx context.Context, state *registry.State
 	})
 }
 
-// mayHaveQuarantine reports whether a node with a replica of shard reports a quarantine, or does not answer.
+// mayHaveQuarantine reports whether a registered node that has or had a replica of shard reports a quarantine, or does not answer.
 func (c *Client) mayHaveQuarantine(ctx context.Context, state *registry.State, shard entry.ShardName) bool {
-	return slices.ContainsFunc(state.ListReplicaNodes(shard), func(node entry.Node) bool {
+	definition, _ := state.GetShard(shard)
+	return slices.ContainsFunc(state.ListNodes(), func(node entry.Node) bool {
+		if !definition.HasReplicaOn(node.Number) && !definition.HadReplicaOn(node.Number) {
+			return false
+		}
 		status, err := c.fetchShardStatus(ctx, node, shard)
 		return err != nil || slices.ContainsFunc(status.Problems, func(problem *api.Problem) bool { return problem.Code == transport.ProblemRecordsQuarantined })
 	})

@@ -129,6 +129,9 @@ func TestErasureReachesTheQuarantineAndAShardThatTheRestoredRegistryLacks(t *tes
 		if actual := countInQuarantine(payload); actual != expectedCount {
 			t.Errorf("the quarantine has %s %d times, expected %d", payload, actual, expectedCount)
 		}
+		if expectedCount == 0 && hasFileWithText(t, getQuarantinePath(lost), payload) {
+			t.Errorf("a file of the quarantine has %s", payload)
+		}
 	}
 	var err error
 	if hasFileWithText(t, lost.DataDirectory, portPayload) {
@@ -137,4 +140,27 @@ func TestErasureReachesTheQuarantineAndAShardThatTheRestoredRegistryLacks(t *tes
 		}
 	}
 	testutil.ExpectFailure(t, "keeps "+portPayload, err)
+}
+
+func TestEraseCoversAKeyThatOnlyTheQuarantineOfAFormerNodeHas(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	former, spare := cluster.Nodes[0], addNode(t, cluster)
+	cluster.MustRun(damagedEvent, "append", "nl/rtm")
+	cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
+	damageLastReplica(t, cluster)
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=1", "nl/rtm")
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--accept-loss-after", "nl/_registry=2,nl/rtm=1").ExitCode == 0
+	})
+	if !hasFileWithText(t, getQuarantinePath(former), "erased-payload") {
+		t.Fatal("the quarantine lacks the event after the damaged record")
+	}
+	cluster.MustRun("", "shard", "move", "nl/rtm", "--from", former.Name, "--to", spare.Name)
+	harness.WaitUntil(t, "the former replica is deleted", func() bool {
+		return len(testutil.Must(filepath.Glob(filepath.Join(former.DataDirectory, "storage", "shards", "nl.rtm")))) == 0
+	})
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	waitForErasureInQuarantine(t, cluster, "erased-payload")
 }

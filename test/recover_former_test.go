@@ -29,8 +29,15 @@ func startMoveFixture(t *testing.T) *moveFixture {
 
 func startMoveFixtureAtLevel(t *testing.T, level entry.FeatureLevel) *moveFixture {
 	t.Helper()
+	return startMoveFixtureAfter(t, level, func(*devcluster.Process) {})
+}
+
+// startMoveFixtureAfter calls prepare for the outgoing node before it creates the shard.
+func startMoveFixtureAfter(t *testing.T, level entry.FeatureLevel, prepare func(outgoing *devcluster.Process)) *moveFixture {
+	t.Helper()
 	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: level, NodeCount: 7, Shards: []entry.ShardName{"nl/ams"}})
 	_, nodes := partitionNodes(t, cluster, "nl/_registry")
+	prepare(nodes[0])
 	directory := filepath.Join(t.TempDir(), "backup")
 	f := &moveFixture{cluster, nodes[0], nodes[1], nodes[2], nodes[3], directory, filepath.Join(directory, "heads")}
 	f.MustRun("", "shard", "create", "nl/rtm", "--nodes", f.outgoing.Name+","+f.current.Name+","+f.lagging.Name)

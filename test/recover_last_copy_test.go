@@ -24,13 +24,18 @@ func startClusterAfterLogErasure(t *testing.T) *harness.Cluster {
 func startClusterAtLevelAfterLogErasure(t *testing.T, level entry.FeatureLevel) *harness.Cluster {
 	t.Helper()
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/vli"}, FeatureLevel: level})
-	harness.WaitUntil(t, "the first node has deleted the first file of its write-ahead log", func() bool {
-		return len(testutil.Must(filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", "*-0000000000000001.wal")))) == 0
-	})
+	waitForFirstLogErasure(t, cluster.Nodes[0])
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
 	waitForPositionOnFirstNode(t, cluster, "nl/_registry", 2)
 	return cluster
+}
+
+func waitForFirstLogErasure(t *testing.T, process *devcluster.Process) {
+	t.Helper()
+	harness.WaitUntil(t, process.Name+" has deleted the first file of its write-ahead log", func() bool {
+		return len(testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*-0000000000000001.wal")))) == 0
+	})
 }
 
 // appendLoggedEvent appends an event with key, and waits for its batch in the first node's write-ahead log, which then takes no later entry.
