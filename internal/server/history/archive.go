@@ -150,8 +150,13 @@ func (a *Archive) getOwnershipError() error {
 	return a.ownershipErr
 }
 
-func (a *Archive) getHandoverRemedy() string {
-	return fmt.Sprintf("if this cluster replaces the owner, as after a recovery, run `chainlog store take-over '%s/*'`; in a rehearsal, do nothing", a.config.Shard.GetCountry())
+func getHandoverRemedy(shard entry.ShardName) string {
+	return fmt.Sprintf("if this cluster replaces the owner, as after a recovery, run `chainlog store take-over '%s/*'`; in a rehearsal, do nothing", shard.GetCountry())
+}
+
+// NewNotOwnedProblem reports err, which is objectstore.ErrNotOwner.
+func NewNotOwnedProblem(shard entry.ShardName, err error) *api.Problem {
+	return &api.Problem{Code: "store_not_owned", Message: err.Error(), Remedy: getHandoverRemedy(shard)}
 }
 
 func (a *Archive) recordStep(hasAdvanced bool, err error) {
@@ -243,7 +248,7 @@ func (a *Archive) WaitUntilErased(ctx context.Context, position uint64) error {
 		if hasObjects, err := a.config.Store.HasObjectsWithItsName(ctx); err == nil && !hasObjects {
 			return nil
 		}
-		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v; %s", err, a.getHandoverRemedy())
+		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v; %s", err, getHandoverRemedy(a.config.Shard))
 	case errors.Is(err, objectstore.ErrOwnerDamaged):
 		return entry.Errorf(entry.CodeAlreadyExists, "the object store may still hold erased content: %v", err)
 	case err != nil:
@@ -304,7 +309,7 @@ func (a *Archive) ListProblems() (problems []*api.Problem) {
 	problems = a.listReadProblems()
 	ownershipErr := a.getOwnershipError()
 	if errors.Is(ownershipErr, objectstore.ErrNotOwner) {
-		return append(problems, &api.Problem{Code: "store_not_owned", Message: ownershipErr.Error(), Remedy: a.getHandoverRemedy()})
+		return append(problems, NewNotOwnedProblem(a.config.Shard, ownershipErr))
 	}
 	if problem := cmp.Or(a.findObstacle(), a.offloadProblem.Load()); problem != nil {
 		problems = append(problems, problem)

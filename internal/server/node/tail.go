@@ -59,17 +59,15 @@ func (n *Node) newTailRegistry(name entry.ShardName) *archive.Registry {
 	}
 }
 
-// listTailProblems leaves a store with another owner to history.Archive.
 func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
 	for index, status := range h.tail.ListStatuses() {
-		if !errors.Is(status.Err, objectstore.ErrNotOwner) {
-			problems = append(problems, listStoreProblems([...]string{"the object store", "the second object store"}[index], status)...)
-		}
+		problems = append(problems, listStoreProblems(h.GetName(), [...]string{"the object store", "the second object store"}[index], status)...)
 	}
 	return problems
 }
 
-func listStoreProblems(storeName string, status archive.Status) (problems []*api.Problem) {
+// listStoreProblems attributes all problems to another owner for as long as the uploader does, which can outlast a handover.
+func listStoreProblems(shard entry.ShardName, storeName string, status archive.Status) (problems []*api.Problem) {
 	if max(status.Age, status.UnverifiedAge) > maxArchiveAge || status.IsRefilling || status.IsUnlisted {
 		message := fmt.Sprintf("%s has lacked the records after position %d for %s, so the loss of all disks would lose them", storeName, status.Position, status.Age.Round(time.Second))
 		switch {
@@ -93,6 +91,9 @@ func listStoreProblems(storeName string, status archive.Status) (problems []*api
 	}
 	if len(status.UnknownNames) > 0 {
 		problems = append(problems, history.NewUnknownObjectsProblem(status.UnknownNames))
+	}
+	if len(problems) > 0 && errors.Is(status.Err, objectstore.ErrNotOwner) {
+		return []*api.Problem{history.NewNotOwnedProblem(shard, status.Err)}
 	}
 	return problems
 }
