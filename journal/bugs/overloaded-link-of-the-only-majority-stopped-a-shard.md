@@ -26,6 +26,6 @@ The simulated network has no retransmission timeouts, so only real processes sho
 **Tests.** `TestOnlyMajoritySavesAtTheRateOfItsOverloadedLink` had 75, 0 and 0 receipts in its three samples before. `TestResendOfAnOverdueEntryIsNotProposedAgain`, `TestRevocationIsProposedAgainWhileItsCopyIsOverdue`, `TestRepeatedProbeHasNoEntries`,
 `TestFollowerWithoutAnotherMajorityKeepsTheAppendsOfALeaderThatSuspectsIt`, `TestForwardedBundleOutlastsAStallOfALateLink` and `TestAppendsAreRepeatedAfterALossButNotAfterSilence` cover one rule each.
 
-**Still open.** At 384 kbit/s, an independent model-run test saw gaps of 16 to 17 s, where 9733fbdfae7e had over 45 s. Their cause is not traced, and no test shows them.
+**Still open.** At 384 kbit/s, an independent model-run test saw gaps of 16 to 17 s, where 9733fbdfae7e had over 45 s. [The trace](narrow-link-delays-receipts.md) found several causes.
 
 **Cost.** Where every commit takes over a second, as with very slow disks, a replica admits only 64 KiB of interactive entries at a time. A leader keeps sending to a paused node, up to 16 MiB for each shard, until that connection ends after 3 s.

@@ -77,7 +77,7 @@ func (r *Replica) receiveBundle(from NodeID, d *decoder) error {
 // refuseBundle tells the origin of a bundle that this leader will not propose it.
 func (r *Replica) refuseBundle(refused queuedBundle, isOverloaded bool) {
 	if refused.origin == r.config.Node {
-		r.handleRefusal(refused.number, r.newRefusalError(isOverloaded))
+		r.handleRefusal(refused.number, r.newRefusalError(r.config.Node, isOverloaded))
 		return
 	}
 	r.sendParts(refused.origin, appendFlags(r.encodeBundleHeader(kindRefusal, refused.number), isOverloaded))
@@ -86,15 +86,16 @@ func (r *Replica) refuseBundle(refused queuedBundle, isOverloaded bool) {
 func (r *Replica) receiveRefusal(from NodeID, d *decoder) error {
 	var isOverloaded bool
 	header := d.readBundleHeader()
-	if d.readFlags(&isOverloaded); d.Finish() == nil && r.isCurrent(header) && from == getNode(r.leader) {
-		r.handleRefusal(header.number, r.newRefusalError(isOverloaded))
+	// This replica may have forgotten its leader in a stall. Without the refusal, it would recognize no later bundle in the log.
+	if d.readFlags(&isOverloaded); d.Finish() == nil && r.isCurrent(header) && from == r.submitter.dispatchNode {
+		r.handleRefusal(header.number, r.newRefusalError(from, isOverloaded))
 	}
 	return d.Finish()
 }
 
-func (r *Replica) newRefusalError(isOverloaded bool) *entry.Error {
+func (r *Replica) newRefusalError(leader NodeID, isOverloaded bool) *entry.Error {
 	if isOverloaded {
 		return newOverloadedError("%d bytes of entries already wait for the shard's log", maxQueuedBytes)
 	}
-	return r.newNoQuorumError(getNode(r.leader))
+	return r.newNoQuorumError(leader)
 }

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -146,5 +149,27 @@ func TestForwardedBundleOutlastsAStallOfALateLink(t *testing.T) {
 		if follower.TakeEffects(); len(follower.submitter.pending) > 0 {
 			t.Errorf("with wasLate %t, the bundle is pending after a loss and forwardTimeout", wasLate)
 		}
+	}
+}
+
+func TestRefusalCountsWhileAFollowerHasForgottenItsLeader(t *testing.T) {
+	g := newInstantGroup(t)
+	leader, follower := g.replicas[1], g.replicas[2]
+	monitor := follower.config.Monitor
+	monitor.ReportDisconnect(3)
+	follower.Submit(Submission{Prepared: &verifier.Prepared{Data: []byte("refused")}, Tag: 1})
+	follower.TakeEffects()
+	// The late link stalls, and then delivers the refusal before the next heartbeat.
+	monitor.updatePeer(1, func(peer *peerRecord) { peer.suspectsUs, peer.link.avoidedUntil = true, time.Hour })
+	if follower.Tick(); follower.leader != raft.None || len(follower.submitter.pending) != 1 {
+		t.Fatalf("the follower has leader %d and %d pending bundles, expected none and 1", follower.leader, len(follower.submitter.pending))
+	}
+	leader.refuseBundle(queuedBundle{bundle: follower.submitter.pending[0].bundle, number: follower.submitter.lastNumber}, false)
+	for _, sent := range leader.TakeEffects().Messages {
+		testutil.RequireNoError(t, follower.Receive(1, slices.Concat(sent.Parts...)))
+	}
+	failures := follower.TakeEffects().Failures
+	if len(failures) != 1 || failures[0].WasProposed || failures[0].Err.Code != entry.CodeNoQuorum || len(follower.submitter.pending) > 0 {
+		t.Errorf("the refusal caused the failures %v, and %d bundles are pending", failures, len(follower.submitter.pending))
 	}
 }
