@@ -75,11 +75,15 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 		return err
 	}
 	defer appender.Close()
+	cursors := proxy.NewCursorStore(logClient, stateDirectory)
+	if err := cursors.CreateReserve(); err != nil {
+		app.printNotice("the first read of a shard may fail while the disk is full: %v", err)
+	}
 	app.printNotice("serving %s; the token is in %s", server.URL, stateDirectory)
 	if err := app.printReady(); err != nil {
 		return err
 	}
-	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: proxy.NewCursorStore(logClient, stateDirectory)})
+	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: cursors})
 }
 
 func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Open.** The first read of a shard still needs a block for its cursor: `TestFirstReadOfAShardIsDeliveredOnAFullDisk`. Delivering without it would let a subscriber continue a lost history.
+[The first read of a shard](proxy-refused-a-first-read-on-a-full-disk.md) was fixed later.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 )
 
 // CursorStore remembers how far the proxy has delivered each shard, so that a subscriber that resumes from
@@ -195,13 +196,21 @@ func (s *CursorStore) readFile(path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// writeState durably overwrites less than a sector in place.
-func (s *CursorStore) writeState(path string, state deliveryState, mayBeNewFile bool) error {
+// overwriteFile durably overwrites less than a sector in place.
+func (s *CursorStore) overwriteFile(path string, state deliveryState) error {
 	file, err := s.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, state), file.SyncData(), file.Close()); err != nil || !mayBeNewFile {
+	return errors.Join(binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, state), file.SyncData(), file.Close())
+}
+
+func (s *CursorStore) writeState(path string, state deliveryState, mayBeNewFile bool) error {
+	err := s.overwriteFile(path, state)
+	if mayBeNewFile && fileutil.IsSpaceError(err) {
+		err = s.writeStateFromReserve(path, state)
+	}
+	if err != nil || !mayBeNewFile {
 		return err
 	}
 	directory, err := s.fileSystem.OpenDir(s.directory)

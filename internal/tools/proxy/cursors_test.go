@@ -168,9 +168,15 @@ func TestFirstReadOfAShardIsDeliveredOnAFullDisk(t *testing.T) {
 	}
 	cluster := fakecluster.Start(t, 1)
 	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), disk)
+	testutil.RequireNoError(t, store.CreateReserve())
 	if os.WriteFile(filepath.Join(disk, "padding"), make([]byte, 2<<20), 0o600) == nil {
 		t.Fatal("the padding did not fill the disk")
 	}
 	recordDelivery := testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, false))
-	testutil.ExpectFailure(t, "no space left on device", recordDelivery(client.Cursor{Position: 1}))
+	for _, position := range []uint64{1, 20} {
+		testutil.RequireNoError(t, recordDelivery(client.Cursor{Position: position}))
+	}
+	// The shard lacks that delivery, as after a restore.
+	_, err := NewCursorStore(store.client, disk).BeginRead(t.Context(), fakecluster.Shard, 20, false)
+	testutil.RequireCode(t, err, entry.CodeChainMismatch)
 }
