@@ -32,17 +32,21 @@ func (c *Client) SetTimeout(timeout time.Duration) { c.cluster.timeout = timeout
 // ReleaseReserve does what the first failed write on a full disk does.
 func (o *Outbox) ReleaseReserve() error { return o.releaseReserve() }
 
-// ResetKeyOrders leaves the marks that release 9733fbdfae7e stored.
-func (o *Outbox) ResetKeyOrders() error {
-	return o.database.Update(func(tx *bbolt.Tx) (err error) {
-		retriable := tx.Bucket(retriableBucket)
-		var keys []string
-		_ = retriable.ForEach(func(key, _ []byte) error {
-			keys = append(keys, string(key))
-			return nil
-		})
-		for _, key := range keys {
-			err = cmp.Or(err, retriable.Put([]byte(key), []byte{1}))
+// DowngradeRefusals gives refused, which are all refused entries in order, the marks of an earlier version.
+// With isTied those are the marks of release 9733fbdfae7e.
+func (o *Outbox) DowngradeRefusals(isTied bool, refused ...OutboxEntry) error {
+	return o.database.Update(func(tx *bbolt.Tx) error {
+		marks := tx.Bucket(keyOrderBucket)
+		err := deleteKeys(marks, nil, func([]byte) bool { return true })
+		for _, marked := range refused {
+			record, decodeErr := decodeOutboxRecord(marked.ID, tx.Bucket(entriesBucket).Get(marked.ID))
+			record.queueOrder = 0
+			prefix, mark := computeKeyPrefix(marked.Events[0]), uint64(tiedMark)
+			if !isTied {
+				sequence, _ := marks.NextSequence()
+				mark += sequence
+			}
+			err = cmp.Or(err, decodeErr, tx.Bucket(entriesBucket).Put(marked.ID, record.encode()), marks.Put(append(prefix[:], marked.ID...), []byte{byte(mark)}))
 		}
 		return err
 	})

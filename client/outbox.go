@@ -83,7 +83,8 @@ type Outbox struct {
 	// IsUnordered, if set before Upload, lets later entries pass those that wait for a grant, or whose condition the shard cannot check.
 	IsUnordered bool
 	// KeepsKeyOrder, if set before Enqueue, leaves a refused entry refused once a later entry with one of its keys is saved or queued.
-	// That applies neither to one with a condition, nor to one that returns with another Fingerprint.
+	// That applies neither to one with a condition, nor to one that returns with another Fingerprint. If a restore can have brought
+	// the entry back, it is queued until Upload has checked that.
 	KeepsKeyOrder bool
 	// DropsRefusedPayloads, if set before Upload, keeps only the types of a refused entry. Upload still reports its keys, and GetResult "?".
 	// Prune and PruneUnused then also remove the payloads of entries that were refused without it.
@@ -108,6 +109,8 @@ type Outbox struct {
 	isOverwriteScheduled atomic.Bool
 	// runStartTime is the result of getFinishTime in OpenOutbox.
 	runStartTime int64
+	// lastEarlierTiedOrder is the result of getLastTiedOrder in OpenOutbox.
+	lastEarlierTiedOrder uint64
 	// shardMismatch is set while the latest Upload has met another shard of the same name.
 	shardMismatch        atomic.Pointer[shardMismatch]
 	areReceiptsConfirmed atomic.Bool
@@ -116,14 +119,15 @@ type Outbox struct {
 	enqueueCount uint64
 	// enqueuedIDs maps an ID, as a string, to the enqueueCount with which it joined the queue, until an Upload that began later has ended.
 	enqueuedIDs sync.Map
+	repeats     repeatRecords
 }
 
 // outboxRecord is the stored state of one entry.
 type outboxRecord struct {
 	// outcome is Unknown while the entry is queued.
 	outcome Outcome
-	// data is the encoded entry with its salts. Until Upload signs it, it has a zero signature. It
-	// is empty once the entry is saved.
+	// data is the encoded entry with its salts. Until Upload signs it, it has a zero signature. Once
+	// the entry is saved, it is empty, or that of the result of stripSignedRecord if an attempt went unanswered.
 	data []byte
 	// finishTime is the time of the final result or of a later Enqueue, in Unix microseconds.
 	finishTime int64
@@ -134,8 +138,11 @@ type outboxRecord struct {
 	condition *signedCondition
 	// isInCountry reports that the entry was last signed for the country's shard, in place of the outbox's port.
 	isInCountry bool
-	// queueOrder is the getQueueOrder with which a saved or requeued entry left the queue, or 0.
+	// queueOrder is the getQueueOrder with which the entry first joined the queue. It is 0 until it has left that, and in a record of version 1 or 2.
 	queueOrder uint64
+	// isSuperseded reports that KeepsKeyOrder keeps the entry from being appended. It is queued only to check whether a restore
+	// has brought it back, and keeps this flag if so: a further restore can bring back the history that has only the later entry.
+	isSuperseded bool
 }
 
 func (r *outboxRecord) encode() []byte {
@@ -149,7 +156,10 @@ func (r *outboxRecord) encode() []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, c.lastPosition), r.refusal.LastPosition)
 		buffer = slices.Concat(buffer, c.fallbackSignature.PublicKey[:], c.fallbackSignature.Value[:], c.fallbackDigest[:])
 	}
-	trailer := r.queueOrder << 1
+	trailer := r.queueOrder << 2
+	if r.isSuperseded {
+		trailer |= 2
+	}
 	if r.isInCountry {
 		trailer |= 1
 	}
@@ -175,7 +185,7 @@ func decodeOutboxRecord(id, encoded []byte) (outboxRecord, error) {
 	}
 	if len(encoded)-reader.GetOffset() > crc32.Size {
 		trailer := reader.ReadUvarint()
-		record.queueOrder, record.isInCountry = trailer>>1, trailer&1 == 1
+		record.queueOrder, record.isSuperseded, record.isInCountry = trailer>>2, trailer&2 != 0, trailer&1 != 0
 	}
 	if checksum := crc32.ChecksumIEEE(encoded[:reader.GetOffset()]); reader.ReadUint32() != checksum || reader.Finish() != nil {
 		return outboxRecord{}, entry.Errorf(entry.CodeCorruptData, "the outbox record with ID %x fails its checksum", id)
@@ -231,12 +241,12 @@ func OpenOutbox(directory string, shard entry.ShardName) (*Outbox, error) {
 	if err != nil {
 		return nil, entry.AsError(fmt.Errorf("open outbox %s: %w", path, err))
 	}
-	outbox := &Outbox{shard: shard, database: database, postponements: map[string]postponement{}}
+	outbox := &Outbox{shard: shard, database: database, postponements: map[string]postponement{}, repeats: repeatRecords{records: map[string][]byte{}}}
 	err = database.Update(func(tx *bbolt.Tx) error {
 		if err := createBuckets(tx); err != nil {
 			return err
 		}
-		outbox.runStartTime = getFinishTime(tx)
+		outbox.runStartTime, outbox.lastEarlierTiedOrder = getFinishTime(tx), getLastTiedOrder(tx)
 		return nil
 	})
 	if err := cmp.Or(outbox.convertError(err), outbox.convertError(fileutil.SyncDirectory(directory))); err != nil {
@@ -305,57 +315,20 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 	defer o.enqueueMutex.Unlock()
 	o.enqueueCount++
 	return o.convertError(o.database.Update(func(tx *bbolt.Tx) error {
-		queue, records := getQueue(tx), tx.Bucket(entriesBucket)
-		queue.FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
+		getQueue(tx).FillPercent = 1 // Keys only ascend, so no page needs room for insertions.
 		now, maxEntryBytes := getFinishTime(tx), 0
-		keyOrder, marks := keyOrderChecker{tx: tx}, loadMarkSizes(tx)
+		keyOrder, marks := keyOrderChecker{tx: tx, lastEarlierTiedOrder: o.lastEarlierTiedOrder}, loadMarkSizes(tx)
 		for i, queued := range entries {
 			if len(queued.ID) == 0 || len(queued.ID) > MaxOutboxIDBytes {
 				return entry.Errorf(entry.CodeInvalidArgument, "the ID of entry %d has %d bytes, expected 1 to %d", i, len(queued.ID), MaxOutboxIDBytes)
 			}
-			pushID := pushQueuedID
-			if encoded := records.Get(queued.ID); encoded != nil {
-				record, err := decodeOutboxRecord(queued.ID, encoded)
-				if err == nil && record.outcome == Saved && now-record.finishTime > finishTimePrecision.Microseconds() {
-					record.finishTime = now
-					err = records.Put(queued.ID, record.encode())
-				}
-				if err == nil && record.outcome != Refused && getFingerprint(tx, queued.ID) == nil {
-					err = putFingerprint(tx, queued)
-				}
-				isSuperseded := o.KeepsKeyOrder && keyOrder.isSuperseded(queued, record)
-				if isSuperseded {
-					record.finishTime, record.refusal.Message = now, strings.TrimSuffix(record.refusal.Message, supersededAdvice)+supersededAdvice
-					err = records.Put(queued.ID, record.encode())
-				}
-				if err != nil {
-					return err
-				} else if record.outcome != Refused || isSuperseded {
-					continue
-				}
-				if err := updateFormerReceipts(tx, queued, record); err != nil {
-					return err
-				}
-				if getFormerReceipts(tx, queued.ID) != nil {
-					pushID = record.pushRequeuedID
-				} else if o.KeepsKeyOrder {
-					if err := keyOrder.prepareRetry(queued); err != nil {
-						return err
-					}
-				}
-			}
-			record, err := newQueuedRecord(queued)
+			record, err := o.enqueueEntry(tx, queued, now, &keyOrder)
 			if err != nil {
 				return err
-			}
-			if getFormerReceipts(tx, queued.ID) == nil {
-				keyOrder.addEnqueued(queued)
-			}
-			o.enqueuedIDs.Store(string(queued.ID), o.enqueueCount)
-			maxEntryBytes = max(maxEntryBytes, len(record.data))
-			marks.addEntry(queued)
-			if err := cmp.Or(pushID(queue, queued.ID), records.Put(queued.ID, record.encode()), putFingerprint(tx, queued)); err != nil {
-				return err
+			} else if record != nil {
+				o.enqueuedIDs.Store(string(queued.ID), o.enqueueCount)
+				maxEntryBytes = max(maxEntryBytes, len(record.data))
+				marks.addEntry(queued)
 			}
 		}
 		if maxEntryBytes == 0 {
@@ -363,6 +336,65 @@ func (o *Outbox) Enqueue(entries ...OutboxEntry) error {
 		}
 		return cmp.Or(growReserve(tx, maxEntryBytes), growRefusalReserve(tx, marks))
 	}))
+}
+
+// enqueueEntry returns the record with which queued has joined the queue, or nil.
+func (o *Outbox) enqueueEntry(tx *bbolt.Tx, queued OutboxEntry, now int64, keyOrder *keyOrderChecker) (_ *outboxRecord, err error) {
+	queue, records := getQueue(tx), tx.Bucket(entriesBucket)
+	var stored outboxRecord
+	if encoded := records.Get(queued.ID); encoded != nil {
+		stored, err = decodeOutboxRecord(queued.ID, encoded)
+		if err := cmp.Or(err, deleteID(tx, replacedBucket, queued.ID)); err != nil {
+			return nil, err
+		}
+	}
+	if stored.outcome == Saved && now-stored.finishTime > finishTimePrecision.Microseconds() {
+		stored.finishTime = now
+		err = records.Put(queued.ID, stored.encode())
+	}
+	fingerprint := getFingerprint(tx, queued.ID)
+	if stored.outcome == Saved || stored.outcome == Unknown {
+		if err == nil && fingerprint == nil {
+			err = putFingerprint(tx, queued)
+		}
+		return nil, err
+	}
+	keepsOrder := o.KeepsKeyOrder && stored.outcome == Refused && (fingerprint == nil || bytes.Equal(fingerprint, queued.Fingerprint))
+	if stored.isSuperseded = stored.isSuperseded && keepsOrder; keepsOrder && !stored.isLost() && !stored.isSuperseded {
+		stored.queueOrder, stored.isSuperseded, err = keyOrder.checkRetry(queued, stored)
+	}
+	if err := cmp.Or(err, updateFormerReceipts(tx, queued, stored)); err != nil {
+		return nil, err
+	}
+	isRequeued := getFormerReceipts(tx, queued.ID) != nil
+	if stored.isSuperseded && !isRequeued && listFormerSignatures(tx, queued.ID) == nil {
+		stored.finishTime, stored.refusal = now, stored.getSupersededRefusal()
+		return nil, records.Put(queued.ID, stored.encode())
+	}
+	record, err := newQueuedRecord(queued)
+	if err != nil {
+		return nil, err
+	}
+	if keepsOrder || isRequeued {
+		record.inheritOrder(stored)
+	}
+	if isRequeued {
+		err = stored.pushRequeuedID(queue, queued.ID)
+	} else {
+		err = pushQueuedID(queue, queued.ID)
+	}
+	if !record.isSuperseded {
+		keyOrder.addQueued(queued.Events, cmp.Or(record.queueOrder, counterOrders+queue.Sequence()))
+	}
+	return &record, cmp.Or(err, records.Put(queued.ID, record.encode()), putFingerprint(tx, queued))
+}
+
+// deleteID deletes id from the bucket with name, which need not exist.
+func deleteID(tx *bbolt.Tx, name, id []byte) error {
+	if bucket := tx.Bucket(name); bucket != nil {
+		return bucket.Delete(id)
+	}
+	return nil
 }
 
 // newQueuedRecord validates and salts the events of queued.

@@ -88,7 +88,12 @@ func (u *upload) reinstateFormerReceipts(ctx context.Context) error {
 	}
 	return u.convertError(u.database.Update(func(tx *bbolt.Tx) (err error) {
 		for _, saved := range reinstated {
-			saved.record.finishTime, saved.record.queueOrder = getFinishTime(tx), getQueueOrder(saved.queueKey)
+			// A damaged record has no keys.
+			stored, _ := decodeOutboxRecord(saved.id, tx.Bucket(entriesBucket).Get(saved.id))
+			saved.record.finishTime, saved.record.queueOrder, saved.record.isSuperseded = getFinishTime(tx), getQueueOrder(saved.queueKey), stored.isSuperseded
+			if saved.content, _ = decodeQueued(stored.data); saved.content != nil {
+				err = cmp.Or(err, recordKeyOrder(tx, &saved))
+			}
 			key := getLastReceiptKey(saved.record.isInCountry)
 			// A missing or damaged last receipt has position 0.
 			if last, _ := decodeOutboxRecord(key, tx.Bucket(shardBucket).Get(key)); last.position < saved.record.position {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -29,13 +30,14 @@ func (q *queuedEntry) getSessionKey() sessionKey {
 	return sessionKey{q.content.Grant, q.content.Stream, q.content.Session, q.record.isInCountry}
 }
 
-// markUnanswered makes putRecords keep the entry's signature.
-func (q *queuedEntry) markUnanswered() {
-	stripped, record := *q.content, q.record
-	stripped.Events = cloneWithoutPayloads(stripped.Events)
-	record.data = stripped.Encode()
-	q.unansweredRecord = record.encode()
+// stripSignedRecord returns what formerSignatureBucket keeps of record, which has the signed content.
+func stripSignedRecord(record outboxRecord, content entry.Entry) *outboxRecord {
+	content.Events = cloneWithoutPayloads(content.Events)
+	return &outboxRecord{outcome: Unknown, data: content.Encode(), condition: record.condition, isInCountry: record.isInCountry}
 }
+
+// markUnanswered makes putRecords keep the entry's signature.
+func (q *queuedEntry) markUnanswered() { q.unansweredRecord = stripSignedRecord(q.record, *q.content) }
 
 func listFormerSignatures(tx *bbolt.Tx, id []byte) (records [][]byte) {
 	if bucket := tx.Bucket(formerSignatureBucket); bucket != nil {
@@ -46,74 +48,140 @@ func listFormerSignatures(tx *bbolt.Tx, id []byte) (records [][]byte) {
 	return records
 }
 
-// updateFormerSignatures precedes the write of queued.record.
-func updateFormerSignatures(tx *bbolt.Tx, queued *queuedEntry) error {
-	bucket := tx.Bucket(formerSignatureBucket)
-	// The repeat of a failed condition must be judged anew, and not get its former fallback.
-	if bucket != nil && queued.record.outcome == Refused && queued.record.condition != nil {
-		return bucket.Delete(queued.id)
-	}
-	// A full disk must not stop the upload.
-	if queued.unansweredRecord == nil || queued.record.outcome == Refused || tx.Bucket(reserveBucket) == nil ||
-		slices.ContainsFunc(listFormerSignatures(tx, queued.id), func(encoded []byte) bool { return bytes.Equal(encoded, queued.unansweredRecord) }) {
-		return nil
-	}
+func addFormerSignature(tx *bbolt.Tx, id []byte, stripped *outboxRecord) error {
+	encoded := stripped.encode()
 	bucket, err := tx.CreateBucketIfNotExists(formerSignatureBucket)
-	if err != nil {
+	if err != nil || slices.ContainsFunc(listFormerSignatures(tx, id), func(other []byte) bool { return bytes.Equal(other, encoded) }) {
 		return err
 	}
-	return bucket.Put(queued.id, codec.AppendBytes(bytes.Clone(bucket.Get(queued.id)), queued.unansweredRecord))
+	bucket.FillPercent = 1 // Most IDs ascend, and the reserve has no room for half-empty pages.
+	return bucket.Put(id, codec.AppendBytes(bytes.Clone(bucket.Get(id)), encoded))
 }
 
-// keepStoredSignature precedes each replacement of a queued record that is not based on the shard's answer to it.
+// keepUnansweredSignature precedes the write of queued.record. A saved record has the signature in place of
+// its events until markLost, so that it needs no further space.
+func keepUnansweredSignature(tx *bbolt.Tx, queued *queuedEntry) error {
+	unanswered, record := queued.unansweredRecord, &queued.record
+	// The reserve lacks room for both a refusal and a signature. A history that has this entry fails its condition, so it is not doubled.
+	if unanswered == nil || record.outcome == Refused && record.condition != nil && tx.Bucket(reserveBucket) == nil {
+		return nil
+	} else if record.outcome == Saved && record.isInCountry == unanswered.isInCountry {
+		record.data, record.condition = unanswered.data, unanswered.condition
+		return nil
+	}
+	return addFormerSignature(tx, queued.id, unanswered)
+}
+
+// keepStoredSignature precedes each replacement of a queued or saved record that is not based on the shard's answer to it.
 func keepStoredSignature(tx *bbolt.Tx, id []byte) error {
 	// A damaged record proves nothing.
 	record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
-	content, err := decodeQueued(record.data)
-	if queued := (queuedEntry{id: id, record: record, content: content}); err == nil && queued.isSigned() {
-		queued.markUnanswered()
-		return updateFormerSignatures(tx, &queued)
+	if content, err := decodeQueued(record.data); err == nil && content.Signatures[0] != (entry.Signature{}) {
+		return addFormerSignature(tx, id, stripSignedRecord(record, *content))
 	}
 	return nil
 }
 
-// findFormerSignatures returns the leading entries of batch, which is unsigned, as they were sent in one session,
-// unless this upload has seen that session fail. The shard then gives each its original receipt, saves it, or refuses it.
-func (u *upload) findFormerSignatures(ctx context.Context, batch []queuedEntry) (signed []queuedEntry, _ error) {
-	for _, queued := range batch {
-		candidates, err := u.listSignedCandidates(ctx, queued)
+// signerKey identifies the writerState of a former signature.
+type signerKey struct {
+	shard     entry.ShardName
+	publicKey entry.PublicKey
+}
+
+// checkFormerSignatures returns the leading entries of batch that the shard does not have under a former signature. If it may
+// have the first one, the call asks for that receipt and those that continue its session, stores them and returns no entry.
+func (u *upload) checkFormerSignatures(ctx context.Context, batch []queuedEntry) ([]queuedEntry, error) {
+	var probes []queuedEntry
+	states := map[signerKey]*writerState{}
+	for index, queued := range batch {
+		candidates, err := u.listSignedCandidates(ctx, queued, states)
 		if err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(candidates, func(candidate queuedEntry) bool {
-			return len(signed) == 0 || continuesSession(signed[len(signed)-1].record.data, candidate.record.data)
+		if index > 0 && len(probes) == 0 && len(candidates) > 0 {
+			return batch[:index], nil
+		}
+		found := slices.IndexFunc(candidates, func(candidate queuedEntry) bool {
+			return index == 0 || continuesSession(probes[index-1].record.data, candidate.record.data)
 		})
-		if index < 0 {
+		if found >= 0 {
+			probes = append(probes, candidates[found])
+		} else if len(probes) > 0 {
 			break
 		}
-		candidates[index].markUnanswered()
-		signed = append(signed, candidates[index])
 	}
-	return signed, nil
+	if len(probes) == 0 {
+		return batch, nil
+	}
+	return nil, u.submitProbes(ctx, batch, probes)
+}
+
+// submitProbes gives the leading entries of batch the receipts of probes, which are results of listSignedCandidates for them.
+func (u *upload) submitProbes(ctx context.Context, batch, probes []queuedEntry) error {
+	shard := probes[0].record.getShard(u.shard)
+	request := submission{client: u.client, shard: shard, isAmbiguous: make([]bool, len(probes)), keepProofs: true}
+	for _, probe := range probes {
+		if probe.record.condition != nil {
+			probe.record.condition.lastPosition = impossiblePosition
+		}
+		request.entries = append(request.entries, signedEntry{probe.record.data, probe.record.condition, u.getForPort(shard)})
+	}
+	results := request.submitAll(ctx)
+	if results[0].Outcome != Saved && !results[0].hasUsedSequence() && request.refusal != nil {
+		results = []Result{u.client.confirmRefusal(ctx, shard, request.entries[0], true)}
+	}
+	if first, code := results[0], entry.GetCode(results[0].Err); first.Outcome != Saved {
+		// The entries after a saved fallback can be saved.
+		if first.hasUsedSequence() {
+			u.failedConditions[formerSequence{probes[0].getSessionKey(), probes[0].content.Sequence}] = true
+		} else if first.Outcome == Refused && (endsSession(code) || isDeniedByGrant(code) || code == entry.CodeKeyRevoked) {
+			u.failedSequences[probes[0].getSessionKey()] = probes[0].content.Sequence
+		} else {
+			return first.Err
+		}
+		return nil
+	}
+	if err := u.checkLastReceipt(ctx, shard, nil); err != nil {
+		return err
+	}
+	count := 0
+	for ; count < len(results) && results[count].Outcome == Saved; count++ {
+		batch[count].record.isInCountry = probes[count].record.isInCountry
+		if err := u.setReceipt(&batch[count], results[count]); err != nil {
+			return cmp.Or(u.storeBatch(batch[:count]), err)
+		}
+	}
+	return u.storeBatch(batch[:count])
+}
+
+// formerSequence identifies a former signature.
+type formerSequence struct {
+	session  sessionKey
+	sequence uint64
+}
+
+// isSequenceOpen reports whether the shard could append signed. It then has no entry with that sequence number.
+func (u *upload) isSequenceOpen(ctx context.Context, shard entry.ShardName, signed *entry.Entry, states map[signerKey]*writerState) (_ bool, err error) {
+	key := signerKey{shard, signed.Signatures[0].PublicKey}
+	if states[key] == nil {
+		if states[key], err = u.client.queryWriterState(ctx, shard, stateQuery{publicKey: key.publicKey, includeUnaccepted: true, ignoreAcceptance: true}); err != nil {
+			return false, err
+		}
+	}
+	return slices.ContainsFunc(append(states[key].listDelegatedGrants(), states[key].getRootGrant()), func(grant HeldGrant) bool {
+		next := session{grant: grant}
+		next.setStream(signed.Stream)
+		return grant.Position == signed.Grant && next.firstSequence <= signed.Sequence
+	}), nil
 }
 
 func (u *upload) hasSessionFailed(signed queuedEntry) bool {
 	failedSequence, hasFailed := u.failedSequences[signed.getSessionKey()]
-	return hasFailed && signed.content.Sequence >= failedSequence
+	return hasFailed && signed.content.Sequence >= failedSequence || u.failedConditions[formerSequence{signed.getSessionKey(), signed.content.Sequence}]
 }
 
-// cutAtFormerSignature returns batch up to its first later entry that findFormerSignatures would return.
-func (u *upload) cutAtFormerSignature(ctx context.Context, batch []queuedEntry) ([]queuedEntry, error) {
-	for index := 1; index < len(batch); index++ {
-		if candidates, err := u.listSignedCandidates(ctx, batch[index]); err != nil || len(candidates) > 0 {
-			return batch[:index], err
-		}
-	}
-	return batch, nil
-}
-
-// listSignedCandidates returns queued with each former signature that is valid for its events and its shard, newest first.
-func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry) (candidates []queuedEntry, _ error) {
+// listSignedCandidates returns queued with each former signature under which the shard may have it. Submitting one appends nothing.
+func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, states map[signerKey]*writerState) (candidates []queuedEntry, _ error) {
 	var records []outboxRecord
 	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
 		for _, encoded := range slices.Backward(listFormerSignatures(tx, queued.id)) {
@@ -133,6 +201,15 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry) (
 			(former == nil) != (current == nil) || former != nil && former.lastPosition != current.lastPosition {
 			continue
 		}
+		candidate := queuedEntry{record: record, content: content}
+		if u.hasSessionFailed(candidate) || queued.isSigned() && queued.content.Signatures[0] == content.Signatures[0] {
+			continue
+		}
+		if isOpen, err := u.isSequenceOpen(ctx, shard, content, states); err != nil {
+			return nil, err
+		} else if isOpen {
+			continue
+		}
 		for index, event := range cloneWithCanonicalKeys(queued.content.Events) {
 			event.Salt = content.Events[index].Salt
 			content.Events[index] = event
@@ -141,9 +218,7 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry) (
 		if err != nil {
 			return nil, err
 		}
-		record.data = content.Encode()
-		candidate := queuedEntry{queueKey: queued.queueKey, id: queued.id, record: record, content: content}
-		if !u.hasSessionFailed(candidate) && verifier.Prepare(shardID, [][]byte{record.data})[0].Err == nil {
+		if candidate.record.data = content.Encode(); verifier.Prepare(shardID, [][]byte{candidate.record.data})[0].Err == nil {
 			candidates = append(candidates, candidate)
 		}
 	}

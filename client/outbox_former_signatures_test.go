@@ -90,7 +90,7 @@ func TestEntryThatIsUnansweredInTwoHistoriesIsSavedOnce(t *testing.T) {
 	f.interruptUpload(outbox, "q", true)
 	f.restoreLog(second)
 	f.interruptUpload(outbox, "q", true)
-	testutil.ExpectFailure(t, "the log has [p q q]", f.repeatAfterRestore(outbox, first, "p", "q"))
+	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, first, "p", "q"))
 }
 
 func TestUnansweredEntryIsSavedOnceAfterAFullDiskHasUsedTheReserve(t *testing.T) {
@@ -101,5 +101,5 @@ func TestUnansweredEntryIsSavedOnceAfterAFullDiskHasUsedTheReserve(t *testing.T)
 	testutil.RequireNoError(t, outbox.ReleaseReserve())
 	second.Admin.Append(entry.Entry{Kind: entry.KindEvents})
 	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, second, "p"))
-	testutil.ExpectFailure(t, "the log has [p p]", f.repeatAfterRestore(outbox, first, "p"))
+	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, first, "p"))
 }

@@ -75,14 +75,9 @@ func (u *upload) leaveLostShard(ctx context.Context) error {
 }
 
 // markShardReceiptsLost refuses saved as withdrawLostReceipts does.
-func markShardReceiptsLost(tx *bbolt.Tx, saved []savedRecord) error {
-	lostIDs, err := tx.CreateBucketIfNotExists(lostBucket)
-	if err != nil {
-		return err
-	}
+func markShardReceiptsLost(tx *bbolt.Tx, saved []savedRecord) (err error) {
 	for _, record := range slices.Backward(saved) {
-		record.outcome, record.refusal = Refused, *entry.Errorf(entry.CodeChainMismatch, "the entry was saved, but a recovery has lost its shard; queue it again")
-		err = cmp.Or(err, tx.Bucket(entriesBucket).Put(record.id, record.encode()), lostIDs.Put(record.id, nil))
+		err = cmp.Or(err, markLost(tx, record, "the entry was saved, but a recovery has lost its shard; queue it again"))
 	}
 	return err
 }

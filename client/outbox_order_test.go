@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,7 +77,7 @@ func TestRefusedEntryIsRetriedBehindAnEarlierRefusedOne(t *testing.T) {
 				testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newScanClient(), nil))
 			}
 			if name == "earlier release" {
-				testutil.RequireNoError(t, outbox.ResetKeyOrders())
+				testutil.RequireNoError(t, outbox.DowngradeRefusals(true, entries...))
 			}
 			testutil.RequireNoError(t, outbox.Enqueue(entries...))
 			testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
@@ -108,18 +109,48 @@ func TestEntryThatAnEarlierVersionRequeuedFollowsEarlierPositions(t *testing.T) 
 	f.requireUploaded(outbox, "first", "second")
 }
 
+// retryEarlierRefusals repeats a release and a hold of one key, which an earlier version has refused, and returns the log's payloads.
+// Each of runs opens the outbox, and uploads each of its IDs as a batch.
+func retryEarlierRefusals(t *testing.T, isTied bool, runs ...string) string {
+	f, directory := newFixture(t, 1), t.TempDir()
+	newEntry := func(id string) client.OutboxEntry {
+		return client.OutboxEntry{ID: []byte(id), Events: []entry.Event{{Type: id, Key: []byte("box"), Payload: []byte(id)}}}
+	}
+	outbox, entries := openOutbox(t, directory), []client.OutboxEntry{newEntry("release"), newEntry("hold")}
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(entries...), outbox.Upload(t.Context(), f.newScanClient(), nil), outbox.DowngradeRefusals(isTied, entries...), outbox.Close()))
+	for _, run := range runs {
+		outbox = openOutbox(t, directory)
+		outbox.KeepsKeyOrder = true
+		for id := range strings.FieldsSeq(run) {
+			testutil.RequireNoError(t, errors.Join(outbox.Enqueue(newEntry(id)), outbox.Upload(t.Context(), f.client, nil)))
+		}
+		testutil.RequireNoError(t, errors.Join(outbox.PruneUnused(time.Hour), outbox.Close()))
+	}
+	return strings.Join(listPayloads(t, f.Log), " ")
+}
+
 func TestRefusalsOfAnEarlierReleaseAreRetriedInSeparateBatches(t *testing.T) {
-	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
-	outbox.KeepsKeyOrder = true
-	var entries []client.OutboxEntry
-	for _, id := range []string{"release", "hold"} {
-		entries = append(entries, client.OutboxEntry{ID: []byte(id), Events: []entry.Event{{Type: id, Key: []byte("box")}}})
+	for _, test := range []struct {
+		isTied         bool
+		runs, expected string
+	}{
+		{true, "release hold", "release hold"},
+		{true, "hold,release,release hold", "hold"},
+		{false, "hold release", "hold"},
+		{false, "release,hold", "release hold"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			requireEqual(t, "log", retryEarlierRefusals(t, test.isTied, strings.Split(test.runs, ",")...), test.expected)
+		})
 	}
-	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(entries...), outbox.Upload(t.Context(), f.newScanClient(), nil), outbox.ResetKeyOrders()))
-	for _, retried := range entries {
-		testutil.RequireNoError(t, errors.Join(outbox.Enqueue(retried), outbox.Upload(t.Context(), f.client, nil)))
+}
+
+func TestTiedRefusalsAreRetriedInSeparateRuns(t *testing.T) {
+	var err error
+	if log := retryEarlierRefusals(t, true, "release", "hold"); log != "release hold" {
+		err = fmt.Errorf("the log is %q", log)
 	}
-	testutil.ExpectFailure(t, "it could now follow a later event of its key", testutil.Must(outbox.GetResult([]byte("hold"))).Err)
+	testutil.ExpectFailure(t, `the log is "release"`, err)
 }
 
 func TestPruneKeepsARepeatThatWaitsForALostEntry(t *testing.T) {
@@ -134,4 +165,16 @@ func TestPruneKeepsARepeatThatWaitsForALostEntry(t *testing.T) {
 	requireQueuedCount(t, outbox, 1)
 	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	f.requirePayloads("second")
+}
+
+func TestLostRepeatIsUploadedAfterARestart(t *testing.T) {
+	f, directory := newFixture(t, 1), t.TempDir()
+	outbox, backupPosition := openOutbox(t, directory), f.Log.GetPosition()
+	saved := client.OutboxEntry{ID: []byte("id"), Events: []entry.Event{newEvent("p")}}
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(saved), outbox.Upload(t.Context(), f.client, nil), outbox.KeepRepeats(saved), outbox.Close()))
+	f.restoreLog(f.Log.Fork(backupPosition))
+	outbox = openOutbox(t, directory)
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	requireQueuedCount(t, outbox, 0)
+	testutil.ExpectFailure(t, "the shard has been restored without it", testutil.Must(outbox.GetResult(saved.ID)).Err)
 }

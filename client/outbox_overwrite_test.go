@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -49,4 +50,15 @@ func TestOutboxReportsTheKeyOfARefusedEventAndDoesNotKeepIt(t *testing.T) {
 	requireEqual(t, "the reported key", reportedKey, key)
 	testutil.RequireNoError(t, outbox.Close())
 	requireEqual(t, "copies of the key", bytes.Count(testutil.Must(os.ReadFile(client.GetOutboxPath(directory, "nl/rtm"))), []byte(key)), 0)
+}
+
+func TestOutboxStoresNoPayloadOfAnUnconfirmedRepeat(t *testing.T) {
+	f, directory, payload := newFixture(t, 1), t.TempDir(), "erased payload"
+	outbox, saved := openOutbox(t, directory), client.OutboxEntry{ID: []byte("id"), Events: []entry.Event{newEvent(payload)}}
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(saved), outbox.Upload(t.Context(), f.client, nil), outbox.KeepRepeats(saved), outbox.Close()))
+	requireEqual(t, "copies of the payload", bytes.Count(testutil.Must(os.ReadFile(client.GetOutboxPath(directory, shard))), []byte(payload)), 0)
+	outbox = openOutbox(t, directory)
+	requireQueuedCount(t, outbox, 1)
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	requireQueuedCount(t, outbox, 0)
 }

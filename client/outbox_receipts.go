@@ -154,8 +154,7 @@ func (u *upload) withdrawLostReceipts(ctx context.Context, lost Receipt) error {
 		} else if err.Code != entry.CodeChainMismatch {
 			return err
 		}
-		record.outcome = Refused
-		record.refusal = *entry.Errorf(err.Code, "the entry was saved, but the shard has been restored without it; queue it again (%s)", err.Message)
+		record.refusal = *err
 	}
 	if lostCount > 0 {
 		u.client.cluster.logger.Warn("the shard has lost entries that it had saved", "shard", lost.Shard, "lost_count", lostCount)
@@ -171,12 +170,8 @@ func (u *upload) withdrawLostReceipts(ctx context.Context, lost Receipt) error {
 		} else if lost == last {
 			err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved[lostCount].encode()))
 		}
-		lostIDs, createErr := tx.CreateBucketIfNotExists(lostBucket)
-		if createErr != nil {
-			return createErr
-		}
 		for _, record := range slices.Backward(saved[:lostCount]) {
-			err = cmp.Or(err, tx.Bucket(entriesBucket).Put(record.id, record.encode()), lostIDs.Put(record.id, nil))
+			err = cmp.Or(err, markLost(tx, record, "the entry was saved, but the shard has been restored without it; queue it again ("+record.refusal.Message+")"))
 		}
 		return err
 	}))

@@ -28,6 +28,13 @@ const (
 	counterOrders
 )
 
+// The orders of the entries that version 1 or 2 has refused. Those that are not superseded follow all that it has saved.
+const (
+	unmarkedOrder = tiedOrders - 1
+	tiedOrders    = ownPositionOrders + 1<<58
+	markOrders    = ownPositionOrders + 1<<59
+)
+
 // getQueueOrder returns the order in which the entry with queueKey first joined the queue. Positions cannot give that, since each history has its own.
 func getQueueOrder(queueKey []byte) uint64 {
 	if isRequeued(queueKey) {
@@ -36,7 +43,11 @@ func getQueueOrder(queueKey []byte) uint64 {
 	return counterOrders + binary.BigEndian.Uint64(queueKey)
 }
 
-// getFormerOrder returns the queue order of an entry that was saved.
+func (q *queuedEntry) getOrder() uint64 {
+	return cmp.Or(q.record.queueOrder, getQueueOrder(q.queueKey))
+}
+
+// getFormerOrder returns the queue order of an entry that was saved or refused.
 func (r *outboxRecord) getFormerOrder() uint64 {
 	if r.isInCountry {
 		return cmp.Or(r.queueOrder, countryPositionOrders+r.position)
@@ -47,9 +58,7 @@ func (r *outboxRecord) getFormerOrder() uint64 {
 // pushRequeuedID queues id, which has had the record r. It takes its counter from entriesBucket, so that the queue's other keys stay consecutive.
 func (r *outboxRecord) pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
 	counter, err := queue.Tx().Bucket(entriesBucket).NextSequence()
-	if lost := queue.Tx().Bucket(lostBucket); lost != nil {
-		err = cmp.Or(err, lost.Delete(id))
-	}
+	err = cmp.Or(err, deleteID(queue.Tx(), lostBucket, id))
 	queueKey := binary.BigEndian.AppendUint64(bytes.Clone(requeuedPrefix[:]), r.getFormerOrder())
 	return cmp.Or(err, queue.Put(binary.BigEndian.AppendUint64(queueKey, counter), id))
 }
@@ -57,11 +66,34 @@ func (r *outboxRecord) pushRequeuedID(queue *bbolt.Bucket, id []byte) error {
 // lostBucket has the IDs of the entries that a restore has lost, until they are queued again, skipped or pruned. It is created on first use.
 var lostBucket = []byte("lost/1")
 
-// visitLostEntries calls visit with each ID in lostBucket and its former queue order.
+// markLost refuses saved, which a restore has lost, with message.
+func markLost(tx *bbolt.Tx, saved savedRecord, message string) error {
+	lostIDs, err := tx.CreateBucketIfNotExists(lostBucket)
+	if err != nil {
+		return err
+	}
+	saved.outcome, saved.refusal, saved.data, saved.condition = Refused, entry.Error{Code: entry.CodeChainMismatch, Message: message}, nil, nil
+	return cmp.Or(keepStoredSignature(tx, saved.id), tx.Bucket(entriesBucket).Put(saved.id, saved.encode()), lostIDs.Put(saved.id, nil))
+}
+
+// isAwaited reports whether visitLostEntries has id.
+func isAwaited(tx *bbolt.Tx, id []byte) bool {
+	lost := tx.Bucket(lostBucket)
+	if lost == nil {
+		return false
+	}
+	key, _ := lost.Cursor().Seek(id)
+	return bytes.Equal(key, id) && !isReplaced(tx, id)
+}
+
+// visitLostEntries calls visit with each ID in lostBucket that other entries may wait for, and its former queue order.
 func visitLostEntries(tx *bbolt.Tx, visit func(id []byte, order uint64)) {
 	if lost := tx.Bucket(lostBucket); lost != nil {
 		cursor := lost.Cursor()
 		for id, _ := cursor.First(); id != nil; id, _ = cursor.Next() {
+			if isReplaced(tx, id) {
+				continue
+			}
 			// GetResult and Enqueue report a damaged record.
 			record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id))
 			visit(id, record.getFormerOrder())
@@ -91,7 +123,7 @@ func (u *upload) checkOrderGroups(batch []queuedEntry) ([]queuedEntry, error) {
 		return batch, u.convertError(err)
 	}
 	for index, queued := range batch {
-		group, order := u.GetOrderGroup(queued.id), getQueueOrder(queued.queueKey)
+		group, order := u.GetOrderGroup(queued.id), queued.getOrder()
 		if group != "" && lostCounts[group] > 0 && order > firstLostOrders[group] {
 			lostCount = lostCounts[group]
 		} else if order <= firstRepeatOrder {

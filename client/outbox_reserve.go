@@ -30,7 +30,8 @@ func growReserve(tx *bbolt.Tx, entryBytes int) error {
 // markSizesKey maps, in shardBucket, to the big-endian markSizes.
 var markSizesKey = []byte("mark sizes")
 
-// markSizes has the bytes that retriableBucket needs for the further keys of the entries that have joined the queue since it was empty.
+// markSizes has the bytes that keyOrderBucket needs for the further keys, and formerSignatureBucket for the IDs,
+// of the entries that have joined the queue since it was empty.
 type markSizes struct{ TotalBytes, MaxEntryBytes, MaxKeyCount uint64 }
 
 func loadMarkSizes(tx *bbolt.Tx) (sizes markSizes) {
@@ -41,15 +42,15 @@ func loadMarkSizes(tx *bbolt.Tx) (sizes markSizes) {
 }
 
 func (s *markSizes) addEntry(queued OutboxEntry) {
-	// A mark has bbolt's element header, a keyPrefix and an order. Its page may be half empty, and branch pages repeat keys.
-	const markOverheadBytes = 32
+	// A key has bbolt's element header, a keyPrefix and keyOrders. Its page may be half empty, and branch pages repeat keys.
+	const bytesPerKey = 3 * 40
 	keyCount := uint64(max(len(queued.Events)-1, 0))
-	entryBytes := 3 * keyCount * uint64(markOverheadBytes+len(queued.ID))
+	entryBytes := keyCount*bytesPerKey + 2*uint64(len(queued.ID))
 	*s = markSizes{s.TotalBytes + entryBytes, max(s.MaxEntryBytes, entryBytes), max(s.MaxKeyCount, keyCount)}
 }
 
-// growRefusalReserve adds to the reserve the bytes by which the queued records and retriableBucket grow if all entries
-// are refused. It appends chunks, which the bucket's sequence counts, so that it need not rewrite the whole reserve.
+// growRefusalReserve adds to the reserve the bytes by which the queued records and keyOrderBucket grow if all entries
+// are refused, which also suffice for one former signature of each. It appends chunks, which the bucket's sequence counts, so that it need not rewrite the whole reserve.
 func growRefusalReserve(tx *bbolt.Tx, marks markSizes) error {
 	const bytesPerEntry, entriesPerChunk, pathPages = 256, 64, 4
 	reserve, err := tx.CreateBucketIfNotExists(refusalReserveBucket)

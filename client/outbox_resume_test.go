@@ -75,7 +75,7 @@ func TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload(t *testing.T) {
 func TestRefusalsOfManyKeysFitASmallDisk(t *testing.T) {
 	testutil.SkipIfShort(t)
 	if disk := testutil.MountSmallDisk(t, 8<<20); disk != "" {
-		testutil.ExpectFailure(t, "no space left on device", uploadManyKeysOnFullDisk(t, disk))
+		testutil.RequireNoError(t, uploadManyKeysOnFullDisk(t, disk))
 	}
 }
 
@@ -114,6 +114,28 @@ func TestLongQueueIsUploadedOnAFullDisk(t *testing.T) {
 	}
 	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newScanClient(), nil))
 	requireQueuedCount(t, outbox, 0)
+}
+
+func TestInterruptedUploadResumesOnAFullDisk(t *testing.T) { resumeOnFullDisk(t, false) }
+
+func TestInterruptedUploadIsSignedAgainOnAFullDisk(t *testing.T) { resumeOnFullDisk(t, true) }
+
+func resumeOnFullDisk(t *testing.T, isGrantReplaced bool) {
+	testutil.SkipIfShort(t)
+	disk := testutil.MountSmallDisk(t, 12<<20)
+	if disk == "" {
+		return
+	}
+	f, payloads := newFixture(t, 1), makePayloads(strings.Repeat("p", 200), 3000)
+	outbox := openOutbox(t, disk)
+	enqueuePayloads(t, outbox, payloads...)
+	testutil.FillDisk(t, disk)
+	if f.interruptUpload(outbox, payloads[0], false); isGrantReplaced {
+		f.Log.Admin.Append(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: f.scanner.Grant}})
+		f.Log.AddWriter("scanner", entry.PermissionAppend)
+	}
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.requireUploaded(outbox, payloads...)
 }
 
 func TestQueueWithoutARefusalReserveIsUploadedOnAFullDisk(t *testing.T) {

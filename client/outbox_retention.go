@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -99,7 +100,7 @@ func (o *Outbox) Prune(cutoff time.Time) error {
 func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 	records := tx.Bucket(entriesBucket)
 	var expired [][]byte
-	hasCountryRecord, strippedRecords := false, map[string][]byte{}
+	hasCountryRecord, strippedRecords, minKeyOrder := false, map[string][]byte{}, uint64(math.MaxUint64)
 	err := records.ForEach(func(id, encoded []byte) error {
 		// GetResult and Enqueue report a damaged record.
 		record, err := decodeOutboxRecord(id, encoded)
@@ -108,7 +109,7 @@ func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 			expired = append(expired, id)
 			return nil
 		}
-		hasCountryRecord = hasCountryRecord || record.isInCountry
+		hasCountryRecord, minKeyOrder = hasCountryRecord || record.isInCountry, min(minKeyOrder, record.getMinKeyOrder())
 		if o.DropsRefusedPayloads && record.outcome == Refused && !record.isLost() {
 			content, err := decodeQueued(record.data)
 			if err == nil && slices.ContainsFunc(content.Events, func(event entry.Event) bool { return len(event.Payload) > 0 || string(event.Key) != droppedKey }) {
@@ -128,12 +129,11 @@ func (o *Outbox) deleteFinished(tx *bbolt.Tx, cutoff int64) error {
 		err = cmp.Or(err, tx.Bucket(shardBucket).Delete(lastCountryReceiptKey))
 	}
 	for _, id := range expired {
+		o.repeats.setRecord(id, nil)
 		err = cmp.Or(err, records.Delete(id))
-		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket, formerReceiptBucket, formerSignatureBucket, repeatBucket} {
-			if bucket := tx.Bucket(name); bucket != nil {
-				err = cmp.Or(err, bucket.Delete(id))
-			}
+		for _, name := range [][]byte{backlogBucket, fingerprintBucket, annotationBucket, lostBucket, formerReceiptBucket, formerSignatureBucket, repeatBucket, replacedBucket} {
+			err = cmp.Or(err, deleteID(tx, name, id))
 		}
 	}
-	return cmp.Or(err, deleteKeys(tx.Bucket(retriableBucket), nil, func(key []byte) bool { return records.Get(key[len(keyPrefix{}):]) == nil }))
+	return cmp.Or(err, pruneKeyOrders(tx, minKeyOrder))
 }

@@ -27,7 +27,7 @@ type queuedEntry struct {
 	content      *entry.Entry
 	proof        *verifier.ReceiptFile
 	// unansweredRecord is set by markUnanswered.
-	unansweredRecord []byte
+	unansweredRecord *outboxRecord
 }
 
 func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.Signature{} }
@@ -56,6 +56,8 @@ type upload struct {
 	waitErrors map[string]error
 	// failedSequences has the sequence number from which the shard cannot save a session's entries.
 	failedSequences map[sessionKey]uint64
+	// failedConditions has the former signatures whose fallback the shard has saved.
+	failedConditions map[formerSequence]bool
 	// isSplit reports that the country's shard has answered entry.CodeMoved.
 	isSplit bool
 }
@@ -77,7 +79,7 @@ func (u *upload) runUpload(ctx context.Context) error {
 	u.uploadMutex.Lock()
 	defer u.uploadMutex.Unlock()
 	defer u.forgetEnqueuedIDs(u.getEnqueueCount())
-	u.waitErrors, u.failedSequences = map[string]error{}, map[sessionKey]uint64{}
+	u.waitErrors, u.failedSequences, u.failedConditions = map[string]error{}, map[sessionKey]uint64{}, map[formerSequence]bool{}
 	u.forgetExpiredPostponements()
 	err := u.uploadQueue(ctx)
 	if u.damageErr != nil {
@@ -107,11 +109,12 @@ func (u *upload) uploadQueue(ctx context.Context) error {
 		if err := u.followUnsplitPort(ctx, batch); err != nil {
 			return err
 		}
-		if batch[0].isSigned() {
-			for index := range batch {
+		for index := range batch {
+			if batch[index].isSigned() {
 				batch[index].markUnanswered()
 			}
-		} else {
+		}
+		if batch, err = u.checkFormerSignatures(ctx, batch); len(batch) > 0 && !batch[0].isSigned() {
 			batch, err = u.prepareBatch(ctx, batch)
 		}
 		if err == nil && len(batch) > 0 {
@@ -169,13 +172,7 @@ func (u *upload) prepareBatch(ctx context.Context, batch []queuedEntry) ([]queue
 	if err != nil || len(batch) == 0 {
 		return nil, err
 	}
-	signed, err := u.findFormerSignatures(ctx, batch)
-	if err != nil {
-		return nil, err
-	} else if len(signed) > 0 {
-		return signed, u.storeBatch(signed)
-	}
-	if batch, err = u.cutAtFormerSignature(ctx, batch); err != nil {
+	if batch, err = u.refuseSupersededEntries(batch); err != nil || len(batch) == 0 {
 		return nil, err
 	}
 	return u.signBatch(ctx, batch)
@@ -306,7 +303,10 @@ func (u *upload) setReceipt(queued *queuedEntry, result Result) error {
 			return err
 		}
 	}
-	queued.record = outboxRecord{outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, isInCountry: queued.record.isInCountry}
+	queued.record = outboxRecord{
+		outcome: Saved, position: result.Receipt.Position, chainHash: result.Receipt.ChainHash,
+		isInCountry: queued.record.isInCountry, queueOrder: queued.record.queueOrder, isSuperseded: queued.record.isSuperseded,
+	}
 	return nil
 }
 
@@ -379,17 +379,18 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 	for i := range batch {
 		id, record := batch[i].id, &batch[i].record
 		if record.outcome != Unknown {
-			if record.finishTime = now; record.outcome == Saved || isRequeued(batch[i].queueKey) {
-				record.queueOrder = getQueueOrder(batch[i].queueKey)
-			}
+			record.finishTime, record.queueOrder = now, batch[i].getOrder()
 			// The key that version 1 or 2 gave to a requeued entry has no queue order, so the new position stands in.
 			if record.outcome == Saved && record.queueOrder < countryPositionOrders {
 				record.queueOrder = 0
 			}
 			// Only a deletion makes bbolt merge the pages that the shorter record leaves mostly empty.
-			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id), recordKeyOrder(tx, &batch[i]))
+			err = cmp.Or(err, queue.Delete(batch[i].queueKey), records.Delete(id))
 		}
-		err = cmp.Or(err, updateFormerSignatures(tx, &batch[i]), records.Put(id, record.encodeWithinReserve(tx)))
+		if record.outcome != Unknown || batch[i].unansweredRecord != nil {
+			err = cmp.Or(err, recordKeyOrder(tx, &batch[i]))
+		}
+		err = cmp.Or(err, keepUnansweredSignature(tx, &batch[i]), records.Put(id, record.encodeWithinReserve(tx)))
 	}
 	return err
 }

@@ -8,6 +8,6 @@
 
 **Fix.** `append` and the proxy pass each entry that they report as `unknown` to `Outbox.KeepRepeats`. The next check of the receipts queues those that are lost, in their former order, and discards the others. While a receipt is deferred, an upload with an empty input fails. `append` checks the receipts before each batch with a repeat, and not only before the first.
 
-**Test.** `TestEmptyInputUploadsLostLinesThatWereRepeatedOffline`, `TestEmptyInputFailsWhileTheReceiptOfARepeatedLineIsDeferred`, `TestLostRequestThatIsRepeatedInAnOutageIsUploadedAfterIt`.
+**Test.** `TestEmptyInputFailsForLostLinesThatWereRepeatedOffline`, `TestEmptyInputFailsWhileTheReceiptOfARepeatedLineIsDeferred`, `TestLostRequestThatIsRepeatedInAnOutageIsUploadedAfterIt`.
 
-**Cost.** One bucket. An offline repeat takes disk space for its events until the next check.
+**Cost.** One bucket. The events were first stored in it, which [brought erased ones back](outbox-stored-the-repeat-of-an-erased-event.md).

@@ -1,4 +1,4 @@
-# The second of two refusals of 9733fbdfae7e stays refused (open)
+# The second of two refusals of 9733fbdfae7e stayed refused
 
 **Found by** an independent model-run test of the outbox's order after an upgrade.
 
@@ -6,6 +6,10 @@
 
 **Cause.** That release stored the same order for every refusal, so saving the first line deletes the second's mark before its batch is queued.
 
-**Status.** No fix was tried. Keeping equal marks would let an earlier refused line follow a later saved one, so a fix needs their order from another source.
+**Fix.** Such entries get their orders as one run repeats them, in any number of batches. Within one batch the input's order already decided.
 
-**Test.** `TestRefusalsOfAnEarlierReleaseAreRetriedInSeparateBatches`, an expected failure.
+**Test.** `TestRefusalsOfAnEarlierReleaseAreRetriedInSeparateBatches` was the expected failure.
+
+**Not fixable: separate runs.** If one run repeats only one of the lines and a later run the other, that stays refused, with the advice to send it as a new event.
+The file has no order for them. Lines that were refused together have the same mark and time, so "release, hold" and "hold, release" under the same `id`s leave equal files. Appending the second could put a release after its hold.
+`TestTiedRefusalsAreRetriedInSeparateRuns` is the expected failure.

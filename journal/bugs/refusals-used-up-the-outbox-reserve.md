@@ -8,8 +8,8 @@
 
 **Fix.** `Enqueue` also reserves 256 bytes for each queued entry, and the space of a mark for each of its further keys. Once the reserve is in use, a stored refusal keeps its code, last position and events, but not its message. `Upload` still reports that to its callback.
 
-**Test.** `TestRefusalsOnAFullDiskDoNotStopTheUpload`, `TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload`.
+**Test.** `TestRefusalsOnAFullDiskDoNotStopTheUpload`, `TestRefusalsOfManyKeysOnAFullDiskDoNotStopTheUpload`, `TestRefusalsOfManyKeysFitASmallDisk`.
 
-**Cost.** 256 bytes of disk for each entry at the queue's greatest length, and 100 to 200 bytes and three to six times the ID for each further key.
+**Cost.** 256 bytes of disk for each entry at the queue's greatest length, and 120 to 240 bytes for each further key. A mark at first had the entry's ID too, so 8 MiB did not hold 100 entries with 100 keys and IDs of 200 bytes. It [now has two orders](../decisions/outbox-order.md).
 
 **Limit.** A queue that an earlier release wrote lacks this reserve, and can still need free space: `TestQueueWithoutARefusalReserveIsUploadedOnAFullDisk`.

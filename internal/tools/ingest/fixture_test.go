@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -67,17 +68,24 @@ func (*runResult) NormalizeKeys([]entry.Event) {}
 
 func (r *runResult) isAmbiguous() bool { return r.run.StopReason == StoppedAtAmbiguousEntry }
 
-func (f *fixture) appendLines(logClient *client.Client, assumption Assumption, lines string) *runResult {
+// runLines returns the error with which the command would end.
+func (f *fixture) runLines(logClient *client.Client, assumption Assumption, lines string) (_ *runResult, err error) {
 	options, result := f.options, &runResult{}
 	options.Assumption = assumption
-	result.run = testutil.Must(OpenRun(f.t.Context(), logClient, options, result))
-	err := result.run.AppendInput(f.t.Context(), slices.Values(f.parseLines(lines)))
+	if result.run, err = OpenRun(f.t.Context(), logClient, options, result); err != nil {
+		return result, err
+	}
+	err = result.run.AppendInput(f.t.Context(), slices.Values(f.parseLines(lines)))
+	result.hasFailure = result.hasFailure || err != nil
+	return result, cmp.Or(result.run.Close(!result.hasFailure), err)
+}
+
+func (f *fixture) appendLines(logClient *client.Client, assumption Assumption, lines string) *runResult {
+	result, err := f.runLines(logClient, assumption, lines)
 	if _, isAmbiguous := errors.AsType[ambiguityError](err); !isAmbiguous && entry.GetCode(err) != entry.CodeOutcomeUnknown {
 		testutil.RequireNoError(f.t, err)
 	}
-	result.hasFailure = result.hasFailure || err != nil
-	testutil.RequireNoError(f.t, result.run.Close(!result.hasFailure))
-	if source, isFile := options.Source.(io.Closer); isFile {
+	if source, isFile := f.options.Source.(io.Closer); isFile {
 		f.options.Source = nil
 		testutil.RequireNoError(f.t, source.Close())
 	}

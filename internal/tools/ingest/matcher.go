@@ -43,6 +43,8 @@ type matcher struct {
 	// isTaken has the hash of each earlier ID that an entry of this run has got.
 	isTaken map[uint64]bool
 	seed    maphash.Seed
+
+	omissions omissions
 }
 
 // candidate is an earlier entry. 85b67b1 stored no fingerprints, so its saved entries are listed under zeros.

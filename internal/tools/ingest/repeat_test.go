@@ -1,11 +1,12 @@
 package ingest
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -29,7 +30,19 @@ func TestRefusedLineIsRetriedBehindAnEarlierLostLine(t *testing.T) {
 	f.requireLog("scan1 scan2 release")
 }
 
-func TestEmptyInputUploadsLostLinesThatWereRepeatedOffline(t *testing.T) {
+// requireRepeatIsNeeded checks that an empty input fails after restoreShard, until input is repeated.
+func (f *fixture) requireRepeatIsNeeded(input string) {
+	f.t.Helper()
+	if !f.appendLines(f.writer, AssumeNothing, "").hasFailure {
+		f.t.Error("the upload has succeeded without the repeated lines")
+	}
+	f.requireLog("scan1")
+	if f.appendLines(f.writer, AssumeRepeat, input).hasFailure || f.appendLines(f.writer, AssumeNothing, "").hasFailure {
+		f.t.Error("the repeat or the next upload has failed")
+	}
+}
+
+func TestEmptyInputFailsForLostLinesThatWereRepeatedOffline(t *testing.T) {
 	t.Parallel()
 	for _, input := range []string{"9=scan1 8=scan2 7=scan3", "scan1 scan2 scan3"} {
 		testutil.RunBubble(t, func(t *testing.T) {
@@ -38,9 +51,7 @@ func TestEmptyInputUploadsLostLinesThatWereRepeatedOffline(t *testing.T) {
 			f.cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
 			f.appendLines(f.writer, AssumeRepeat, input+" scan4")
 			f.restoreShard()
-			if f.appendLines(f.writer, AssumeNothing, "").hasFailure {
-				t.Error("the upload has failed")
-			}
+			f.requireRepeatIsNeeded(input)
 			f.requireLog("scan1 scan2 scan3 scan4")
 		})
 	}
@@ -57,9 +68,7 @@ func TestEmptyInputFailsWhileTheReceiptOfARepeatedLineIsDeferred(t *testing.T) {
 			t.Error("the upload has succeeded without a proof of the repeated lines")
 		}
 		f.restoreShard()
-		if f.appendLines(f.writer, AssumeNothing, "").hasFailure {
-			t.Error("the upload has failed")
-		}
+		f.requireRepeatIsNeeded(input)
 		f.requireLog("scan1 scan2")
 	})
 }
@@ -67,7 +76,7 @@ func TestEmptyInputFailsWhileTheReceiptOfARepeatedLineIsDeferred(t *testing.T) {
 func TestLostLinesKeepTheirOrderAfterAnOfflineRepeat(t *testing.T) {
 	t.Parallel()
 	const input = "1=scan1 2=scan2 3=scan3 4=scan4"
-	for _, repeats := range [][]string{{input}, {"", input}, {"2=scan2", "3=scan3"}, {"3=scan3", "2=scan2"}} {
+	for _, repeats := range [][]string{{input}, {"", input}, {"2=scan2", "3=scan3", "4=scan4"}, {"4=scan4", "3=scan3", "2=scan2"}} {
 		for _, restoresTwice := range []bool{false, true} {
 			testutil.RunBubble(t, func(t *testing.T) {
 				f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
@@ -108,7 +117,7 @@ func TestLineWithAnIDWaitsForLinesThatAreKnownToBeLost(t *testing.T) {
 
 func TestOfflineRepeatWaitsForTheLostLinesOfAnEarlierInput(t *testing.T) {
 	t.Parallel()
-	for skipsLost, expected := range map[bool]string{false: "scan1 scan2 scan3 scan4", true: "scan1 scan3 scan4"} {
+	for skipsLost, expected := range map[bool]string{false: "scan1 scan2 scan3 scan4", true: "scan1 scan4"} {
 		testutil.RunBubble(t, func(t *testing.T) {
 			f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
 			for _, input := range []string{"scan1", "scan2", "scan3"} {
@@ -126,6 +135,10 @@ func TestOfflineRepeatWaitsForTheLostLinesOfAnEarlierInput(t *testing.T) {
 			input := "scan2"
 			if f.options.SkipsLostEntries = skipsLost; skipsLost {
 				input = ""
+			} else {
+				f.appendLines(f.writer, AssumeRepeat, input)
+				f.requireLog("scan1 scan2")
+				input = "scan3"
 			}
 			if f.appendLines(f.writer, AssumeRepeat, input).hasFailure {
 				t.Errorf("input %q has failed", input)
@@ -158,13 +171,76 @@ func TestRepeatOfALostLineSupersedesOnlyEarlierRefusedLines(t *testing.T) {
 
 func TestCorrectedInputIsRepeatedAfterARestore(t *testing.T) {
 	t.Parallel()
+	const original = "scan1 scan2 scanTypo scan4"
+	for corrected, expected := range map[string]string{
+		"scan1 scan2 scan3 scan4":    "scan1 scan2 scan4 scan3",
+		"scan1 scan3 scan4":          "scan1 scan4 scan3",
+		"scan1 scan2 scanTypo scan5": "scan1 scan2 scanTypo scan5",
+		"scan1 scan2 scan4 scan5":    "scan1 scan2 scan4 scan5",
+	} {
+		for _, correction := range []string{"before the restore", "after it", "before an offline repeat"} {
+			testutil.RunBubble(t, func(t *testing.T) {
+				f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+				if f.appendLines(f.writer, AssumeNothing, original); correction != "after it" {
+					f.appendLines(f.writer, AssumeRepeat, corrected)
+				}
+				if correction == "before an offline repeat" {
+					f.cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+					f.appendLines(f.writer, AssumeRepeat, corrected)
+				}
+				if f.restoreShard(); f.appendLines(f.writer, AssumeRepeat, corrected).hasFailure {
+					t.Errorf("%q, corrected %s, has failed", corrected, correction)
+				}
+				f.requireLog(expected)
+			})
+		}
+	}
+}
+
+func TestPartialRepeatOfACorrectedInputWaitsForTheLinesThatItOmits(t *testing.T) {
+	t.Parallel()
 	f, corrected := newFixture(t), "scan1 scan2 scan3 scan4"
-	f.appendLines(f.writer, AssumeNothing, "scan1 scan2 scanTypo scan4")
+	f.appendLines(f.writer, AssumeNothing, "scan1 scanTypo scan3 scan4")
 	f.appendLines(f.writer, AssumeRepeat, corrected)
 	f.restoreShard()
-	var err error
-	if f.appendLines(f.writer, AssumeRepeat, corrected).hasFailure {
-		err = fmt.Errorf("the queue has stopped after %q", f.readLog())
+	f.appendLines(f.writer, AssumeRepeat, "scan1 scan2 scan4")
+	f.requireLog("scan1")
+	f.appendLines(f.writer, AssumeRepeat, corrected)
+	f.requireLog("scan1 scan3 scan4 scan2")
+}
+
+func TestLostLineThatIsRefusedIsRetriedIfItIsTheLastOfItsKey(t *testing.T) {
+	t.Parallel()
+	f, input := newFixture(t), "1=scan1 2=scan2 3=hold"
+	unrestricted := f.cluster.NewClient(f.cluster.Country.AdminSigner)
+	f.appendLines(unrestricted, AssumeNothing, input)
+	f.restoreShard()
+	f.appendLines(f.writer, AssumeNothing, "")
+	f.options.SkipsLostEntries = true
+	f.appendLines(f.writer, AssumeNothing, "3=hold")
+	f.appendLines(f.writer, AssumeNothing, "2=scan2")
+	f.appendLines(unrestricted, AssumeNothing, input)
+	f.requireLog("scan1 scan2 hold")
+}
+
+func TestSupersededLineHasTheResultOfEachHistoryThatARestoreBringsBack(t *testing.T) {
+	t.Parallel()
+	f, input := newFixture(t), "1=scan1 2=release 3=scan3"
+	unrestricted := f.cluster.NewClient(f.cluster.Country.AdminSigner)
+	f.appendLines(unrestricted, AssumeNothing, input)
+	withRelease := f.cluster.Log
+	f.restoreShard()
+	f.appendLines(f.writer, AssumeNothing, input)
+	for _, log := range []*logtest.Log{withRelease, f.cluster.Log, withRelease} {
+		f.cluster.Log = log
+		f.cluster.SetBehavior(fakecluster.Behavior{Log: log})
+		expectedLog, expectedOutcome := "scan1 scan3", client.Refused
+		if log == withRelease {
+			expectedLog, expectedOutcome = "scan1 release scan3", client.Saved
+		}
+		if result := f.appendLines(unrestricted, AssumeNothing, input).results[1]; result.Outcome != expectedOutcome {
+			t.Errorf("the release has the result %v in the log %q", result, f.readLog())
+		}
+		f.requireLog(expectedLog)
 	}
-	testutil.ExpectFailure(t, `the queue has stopped after ["scan1" "scan2"]`, err)
 }

@@ -106,6 +106,7 @@ func OpenRun(ctx context.Context, logClient *client.Client, options Options, rep
 		return nil, errors.Join(err, run.outbox.Close())
 	}
 	run.matcher = matcher{outbox: run.outbox, inputs: inputs, source: source, assumption: options.Assumption, isTaken: map[uint64]bool{}, seed: maphash.MakeSeed()}
+	run.matcher.omissions.ids = map[inputID][][]byte{}
 	if run.hasEarlierQueue = queuedCount > 0; run.hasEarlierQueue && inputs.latest.RunNumber == 0 {
 		// On a full disk, only the upload makes room.
 		if err := inputs.migrateQueue(); err != nil {
@@ -258,7 +259,9 @@ func (r *Run) identifyEntry(ctx context.Context, inputs []Entry, namedFingerprin
 	if input.ID != "" {
 		queued.ID = append(namedLines.encodePrefix(), input.ID...)
 	} else if err = r.selectInput(ctx, inputs); err == nil {
-		queued.ID, mayBeStored, err = r.matcher.assignID(input, queued.Fingerprint)
+		if queued.ID, mayBeStored, err = r.matcher.assignID(input, queued.Fingerprint); err == nil {
+			err = r.matcher.recordID(queued.ID, mayBeStored)
+		}
 	}
 	if err != nil {
 		return queued, result, err

@@ -64,6 +64,9 @@ func (r *Run) appendEntries(ctx context.Context, entries []client.OutboxEntry) (
 			return nil, err
 		}
 	}
+	if err := r.matcher.markReplacedEntries(); err != nil {
+		r.report.PrintNotice("warning: after a restore, the queue may wait for the lines that this input has replaced: %v", err)
+	}
 	results := r.uploadEntries(ctx, entries)
 	r.hasEarlierQueue = false
 	var unconfirmed []client.OutboxEntry
@@ -185,7 +188,7 @@ func (r *Run) uploadQueue(ctx context.Context) error {
 	}
 	count, err := r.outbox.CountQueued()
 	if count > 0 {
-		return r.newQueuedError(entry.Errorf(entry.CodeUnavailable, "the shard cannot prove the receipts of %d repeated entries now, or they follow lost lines, which need a repeat or --skip-lost", count))
+		return r.newQueuedError(entry.Errorf(entry.CodeUnavailable, "the shard cannot prove the receipts of %d repeated entries now, or a restore has lost them or earlier lines, which need a repeat or --skip-lost", count))
 	}
 	return err
 }

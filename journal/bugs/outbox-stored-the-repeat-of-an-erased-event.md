@@ -1,0 +1,16 @@
+# An outbox stored the repeat of an erased event
+
+**Found by** an independent model-run check of the promises. 6ee425e9 does not have it.
+
+**Symptom.** An event with an `id` or an idempotency key was saved and erased, and then repeated while the shard was unreachable. Its key and payload stayed in the outbox until the next upload.
+
+**Cause.** `KeepRepeats` stored the events of a repeat whose receipt it could not check, in case a restore had lost them. Without the shard, an erased and a lost event look alike.
+
+**Fix.** It keeps the events in memory, up to 64 MiB, and stores only the ID. A process that outlasts the outage still appends a lost entry. After a restart, `append` fails and its queue waits until the line is repeated or skipped.
+
+**Test.** `TestOutboxStoresNoPayloadOfAnUnconfirmedRepeat`. Four tests of offline repeats in `internal/tools/ingest` expected a later run to append the line without its input. They now expect that run to fail, and the same order after the repeat.
+
+**Cost.** After a restore, a line that was repeated offline needs one more repeat.
+
+**Not fixable.** If a restore has lost a keyed request, it is repeated in an outage, and the proxy restarts before that ends, the request is not queued although its outcome was `unknown`. The proxy logs that, and a further repeat appends it.
+Appending it would need its payload on disk, in a state that the proxy cannot tell from the one with the erased event. `TestLostRepeatIsUploadedAfterARestart` is the expected failure.
