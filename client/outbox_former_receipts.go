@@ -38,8 +38,7 @@ func updateFormerReceipts(tx *bbolt.Tx, queued OutboxEntry, refused outboxRecord
 	} else if !refused.isLost() {
 		return nil
 	}
-	saved := outboxRecord{outcome: Saved, position: refused.position, chainHash: refused.chainHash, isInCountry: refused.isInCountry}
-	return bucket.Put(id, codec.AppendBytes(bytes.Clone(bucket.Get(id)), saved.encode()))
+	return bucket.Put(id, codec.AppendBytes(bytes.Clone(bucket.Get(id)), refused.encodeReceipt()))
 }
 
 // listFormerReceipts returns a saved record for each former receipt of each requeued entry.

@@ -131,12 +131,12 @@ func (u *upload) submitProbes(ctx context.Context, batch, probes []queuedEntry) 
 		results = []Result{u.client.confirmRefusal(ctx, shard, request.entries[0], true)}
 	}
 	if first, code := results[0], entry.GetCode(results[0].Err); first.Outcome != Saved {
-		// The entries after a saved fallback can be saved.
-		if first.hasUsedSequence() {
+		switch {
+		case first.hasUsedSequence(): // The entries after a saved fallback can be saved.
 			u.failedConditions[formerSequence{probes[0].getSessionKey(), probes[0].content.Sequence}] = true
-		} else if first.Outcome == Refused && (endsSession(code) || isDeniedByGrant(code) || code == entry.CodeKeyRevoked) {
+		case request.refusal != nil && first.Outcome == Refused && (endsSession(code) || isDeniedByGrant(code) || code == entry.CodeKeyRevoked):
 			u.failedSequences[probes[0].getSessionKey()] = probes[0].content.Sequence
-		} else {
+		default:
 			return first.Err
 		}
 		return nil

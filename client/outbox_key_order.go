@@ -63,11 +63,12 @@ func recordKeyOrder(tx *bbolt.Tx, finished *queuedEntry) (err error) {
 	for _, event := range finished.content.Events {
 		prefix := computeKeyPrefix(event)
 		orders, isTracked := loadKeyOrders(bucket, prefix)
-		if isRefused {
+		switch {
+		case isRefused:
 			orders.Refused = max(orders.Refused, finished.getOrder())
-		} else if isTracked {
+		case isTracked:
 			orders.Saved = max(orders.Saved, finished.getOrder())
-		} else {
+		default:
 			continue
 		}
 		encoded, encodeErr := binary.Append(nil, binary.BigEndian, orders)

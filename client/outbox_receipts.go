@@ -93,7 +93,7 @@ func (u *upload) loadLastReceipt(shard entry.ShardName) (Receipt, error) {
 	if err != nil || len(saved) == 0 {
 		return Receipt{}, u.convertError(err)
 	}
-	return saved[0].getReceipt(u.shard), u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put(key, saved[0].encode()) }))
+	return saved[0].getReceipt(u.shard), u.convertError(u.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(shardBucket).Put(key, saved[0].encodeReceipt()) }))
 }
 
 // checkLastReceipt checks the latest receipt from shard against the head of next, a later saved result, or
@@ -168,7 +168,7 @@ func (u *upload) withdrawLostReceipts(ctx context.Context, lost Receipt) error {
 		if key := getLastReceiptKey(lost.Shard != u.shard); lost == last && confirmedPosition == 0 {
 			err = cmp.Or(err, tx.Bucket(shardBucket).Delete(key))
 		} else if lost == last {
-			err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved[lostCount].encode()))
+			err = cmp.Or(err, tx.Bucket(shardBucket).Put(key, saved[lostCount].encodeReceipt()))
 		}
 		for _, record := range slices.Backward(saved[:lostCount]) {
 			err = cmp.Or(err, markLost(tx, record, "the entry was saved, but the shard has been restored without it; queue it again ("+record.refusal.Message+")"))
@@ -194,4 +194,9 @@ func (o *Outbox) listSavedRecords(shard entry.ShardName, maxPosition uint64) (sa
 
 func (r *outboxRecord) getReceipt(outboxShard entry.ShardName) Receipt {
 	return Receipt{Shard: r.getShard(outboxShard), Position: r.position, ChainHash: r.chainHash}
+}
+
+// encodeReceipt omits the signature of a saved record, for a copy that outlives it.
+func (r *outboxRecord) encodeReceipt() []byte {
+	return (&outboxRecord{outcome: Saved, position: r.position, chainHash: r.chainHash, isInCountry: r.isInCountry}).encode()
 }

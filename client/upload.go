@@ -370,7 +370,7 @@ func putRecords(tx *bbolt.Tx, batch []queuedEntry) error {
 			// An entry with a former signature can get a receipt from before the last one.
 			key := getLastReceiptKey(last.record.isInCountry)
 			if stored, _ := decodeOutboxRecord(key, tx.Bucket(shardBucket).Get(key)); stored.position <= last.record.position {
-				err = cmp.Or(tx.Bucket(shardBucket).Put(key, last.record.encode()), putLogTime(tx, last.proof.Record.Timestamp))
+				err = cmp.Or(tx.Bucket(shardBucket).Put(key, last.record.encodeReceipt()), putLogTime(tx, last.proof.Record.Timestamp))
 			}
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -39,8 +40,8 @@ func runSeeds(t *testing.T, smallDisk string) {
 			testutil.RunBubble(t, func(t *testing.T) {
 				d := &randomDevice{fixture: newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1)), random: rand.New(rand.NewPCG(seed, 0)), smallDisk: smallDisk}
 				if d.histories = []*logtest.Log{d.cluster.Log}; smallDisk != "" {
-					d.options.OutboxDirectory = testutil.Must(os.MkdirTemp(smallDisk, "outbox"))
-					defer os.RemoveAll(d.options.OutboxDirectory)
+					d.options.OutboxDirectory = filepath.Join(smallDisk, "outbox")
+					defer func() { testutil.RequireNoError(t, os.RemoveAll(d.options.OutboxDirectory)) }()
 				}
 				for range 30 {
 					d.takeStep()
@@ -156,7 +157,8 @@ func (d *randomDevice) runAppend(lines, newLines []*modelLine, faults runFaults)
 	logClient := d.applyFaults(faults)
 	defer logClient.Close()
 	if faults.isDiskFull {
-		defer os.Remove(testutil.FillDisk(d.t, d.smallDisk))
+		filler := testutil.FillDisk(d.t, d.smallDisk)
+		defer func() { testutil.RequireNoError(d.t, os.Remove(filler)) }()
 	}
 	assumption := AssumeRepeat
 	if len(lines) == len(newLines) {
@@ -181,7 +183,7 @@ func (d *randomDevice) runAppend(lines, newLines []*modelLine, faults runFaults)
 		d.requireNoError(d.model.checkResult(lines[index], run.results[index], d.firstPosition))
 	}
 	if !isFinished && !faults.isOffline && !faults.isDiskFull && faults.firstUnanswered == 0 && !d.model.mayStop() {
-		d.requireNoError(fmt.Errorf("the queue has stopped: %v, %v", err, run.results))
+		d.requireNoError(fmt.Errorf("the queue has stopped with %v: %w", run.results, err))
 	}
 	return isFinished
 }
