@@ -1,10 +1,12 @@
 package split
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -41,4 +43,20 @@ func TestNodesSaveAPlannedSplitAfterItsKeyHasUsedEveryStream(t *testing.T) {
 		t.Errorf("the repeated split has the result %+v, expected its receipt", result)
 	}
 	f.MustRun("", "audit", "nl/*")
+}
+
+func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	creation, plan := f.planPort(f.Nodes...)
+	f.Nodes[2].Kill()
+	f.configureRegistry(creation, plan)
+	f.MustRun(harness.FormatEvents("country", 1), "append", string(country))
+	var err error
+	if result := f.Run(harness.FormatEvents("port", 1), "append", string(port), "--timeout", "3s"); result.ExitCode != 0 {
+		err = fmt.Errorf("the port's writer gets no receipt: %s", result)
+	}
+	testutil.ExpectFailure(t, "the port's writer gets no receipt", err)
+	f.MustStart(f.Nodes[2])
+	f.waitUntilOpen()
+	f.requireSavedIn(port, f.openWriter(f.Client))
 }

@@ -45,6 +45,9 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 		if err := o.waitForFounder(ctx, cluster, members); err != nil {
 			return ShardStatus{}, err
 		}
+		if err := o.waitUntilMembersReachPeers(ctx, cluster.registry, members); err != nil {
+			return ShardStatus{}, err
+		}
 		if _, err := o.Client.Configure(ctx, o.Country, changes...); err != nil {
 			return ShardStatus{}, err
 		}
@@ -243,6 +246,41 @@ func (o *Operator) waitForFounder(ctx context.Context, cluster *clusterState, me
 		cluster = fetchNodeStates(ctx, o.Client, cluster.registry, members)
 		return missing, nil
 	})
+}
+
+// waitUntilMembersReachPeers returns once each of members that has a replica of the registry or of the country's shard confirms
+// its head. A new port needs each member once, and its writers cannot use the country's shard until then.
+func (o *Operator) waitUntilMembersReachPeers(ctx context.Context, state *registry.State, members []entry.Node) error {
+	countryShard := entry.ShardName(o.Country)
+	if _, inherits := state.GetShard(countryShard); !inherits {
+		return nil
+	}
+	shards := []entry.ShardName{state.GetName(), countryShard}
+	for _, node := range members {
+		index := slices.IndexFunc(shards, func(shard entry.ShardName) bool { return containsNode(state.ListReplicaNodes(shard), node) })
+		err := o.waitUntil(ctx, func() (string, error) {
+			if index < 0 || o.isHeadConfirmed(ctx, node, shards[index]) {
+				return "", nil
+			}
+			return fmt.Sprintf("node %s to reach a majority of %s", node.Name, shards[index]), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isHeadConfirmed reports whether node's replica of shard answers with a head that a majority has confirmed.
+func (o *Operator) isHeadConfirmed(ctx context.Context, node entry.Node, shard entry.ShardName) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	endpoint, err := o.Client.GetEndpoint(ctx, o.Country, node.Name)
+	if err != nil {
+		return false
+	}
+	response, err := transport.Call(ctx, transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).GetHead, &api.GetHeadRequest{Shard: string(shard), Confirm: true})
+	return err == nil && response.Confirmed
 }
 
 func (s *clusterState) chooseMembers(options ShardOptions) ([]entry.Node, error) {
