@@ -202,7 +202,7 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 					bounds[shard] = Query{To: positions[shard]}
 				}
 			}
-			_, hasNoRelease, err := h.client.ResolveHold(ctx, bounds, change.Hold, false)
+			_, hasNoRelease, err := h.client.ResolveHold(ctx, bounds, change.GetDecidingOpening(), false)
 			isUnreleased[id] = hasNoRelease || err != nil
 		}
 		return change.Hold.Key == "" || isUnreleased[id]

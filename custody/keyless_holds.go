@@ -72,6 +72,7 @@ func (s *rowSet) searchKeylessHolds(ctx context.Context, v *view.View, links []s
 }
 
 // findKeylessHolds returns the holds of link that were opened at positions, and that a row without a key still has.
+// It lists each opening of a name, since a port's release may lift only the first, and ResolveHold cannot find the others by the key.
 func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string, positions []uint64, references []entry.Target) (holds []Hold, _ error) {
 	var grants client.GrantCache
 	logClient := v.GetClient()
@@ -111,11 +112,7 @@ func (s *rowSet) findKeylessHolds(ctx context.Context, v *view.View, link string
 			holds = slices.DeleteFunc(holds, func(hold Hold) bool { return hold.Name == name && hold.Position < event.Position })
 		}
 	}
-	isListed := map[string]bool{}
-	return slices.DeleteFunc(holds, func(hold Hold) (isRepeated bool) {
-		isRepeated, isListed[hold.Name] = isListed[hold.Name], true
-		return isRepeated
-	}), nil
+	return holds, nil
 }
 
 // isOpenInKeylessRow reports whether the row of keyHash has no key, and has not released hold. It renames a hold that overflowed.

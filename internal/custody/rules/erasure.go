@@ -41,6 +41,21 @@ type ChangedHold struct {
 	IsOfContents bool
 }
 
+// GetDecidingOpening returns the opening of Hold that another row's release must follow. If all of Owner's events
+// are erased, Hold.Key may be another spelling, whose history lacks the later openings, so the result is the last one.
+func (c ChangedHold) GetDecidingOpening() Hold {
+	hold := c.Hold
+	if c.Owner.getState(false).EventCount != 0 {
+		return hold
+	}
+	for _, event := range c.Owner.events {
+		if name, change := ParseHoldType(event.Type); change == HoldOpened && event.Position > hold.Position && (name == hold.Name || hold.Name == OverflowHoldName) {
+			hold.Position, hold.Time = event.Position, event.Timestamp
+		}
+	}
+	return hold
+}
+
 // scenarioRows is the rowSource of a scenario.
 type scenarioRows struct {
 	comparison *ErasureComparison
