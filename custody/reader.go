@@ -243,7 +243,9 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 			return nil, err
 		}
 		// A row without a key contributes each opening of its holds.
-		if isOpen && !slices.ContainsFunc(open, func(other Hold) bool { return other.Name == hold.Name && other.Key == hold.Key && other.Shard == hold.Shard }) {
+		if isOpen && !slices.ContainsFunc(open, func(other Hold) bool {
+			return other.Name == hold.Name && other.Key == hold.Key && other.Shard == hold.Shard
+		}) {
 			open = append(open, resolved)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // listAliases returns the other spellings of a normalized key that have a row, in ascending order.
-func listAliases(reader *view.Reader, shard entry.ShardName, key string) (aliases []string) {
+func listAliases(reader *view.Reader, shard entry.ShardName, key string) []string {
 	// GetKeyIndex can wait, and only a Digital Link has aliases that cannot be listed.
 	if !epcis.HasUnlistedSpellings(key) {
 		return slices.DeleteFunc(epcis.ListSpellings(key)[1:], func(alias string) bool { return len(reader.Get(shard, []byte(alias)).Key) == 0 })
@@ -20,7 +20,11 @@ func listAliases(reader *view.Reader, shard entry.ShardName, key string) (aliase
 	if reader.MayHaveUnlistedSpellings(shard) {
 		getIndex = reader.GetKeyIndex
 	}
-	for hash := range getIndex(shard).(*index).ListKeyHashes(aliasPrefix + key) {
+	return listIndexedAliases(reader, shard, getIndex(shard).(*index), key)
+}
+
+func listIndexedAliases(reader *view.Reader, shard entry.ShardName, keyIndex *index, key string) (aliases []string) {
+	for hash := range keyIndex.ListKeyHashes(aliasPrefix + key) {
 		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))
 	}
 	slices.Sort(aliases)

@@ -133,6 +133,9 @@ type rowSet struct {
 	searchedKeys []string
 	// keylessHoldLinks are the normalized keys that may have a hold in a row without a key.
 	keylessHoldLinks []string
+	// stubLinks are the normalized keys that were read although a snapshot's stub may be their alias. waitsForStubs prevents that.
+	stubLinks     []string
+	waitsForStubs bool
 	// historySpellings are the keys of rows whose states in memory do not satisfy options.
 	historySpellings []string
 	cacheMisses      map[string]*cacheMiss
@@ -169,11 +172,15 @@ func (s *rowSet) readStates(ctx context.Context, v *view.View, read func(*view.R
 	positions, err := v.ReadRows(ctx, view.Positions{s.shard: s.options.MinPosition}, func(reader *view.Reader) error {
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
 		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}
-		s.searchedKeys, s.keylessHoldLinks, s.cacheMisses = nil, nil, map[string]*cacheMiss{}
+		s.searchedKeys, s.keylessHoldLinks, s.stubLinks, s.cacheMisses = nil, nil, nil, map[string]*cacheMiss{}
 		return read(reader)
 	})
 	if err != nil {
 		return err
+	}
+	if len(s.stubLinks) != 0 && !s.areStubsUnrelated(ctx, v.GetClient(), positions[s.shard]) {
+		s.waitsForStubs = true
+		return s.readStates(ctx, v, read)
 	}
 	if s.position = positions[s.shard]; s.options.IsExactPosition {
 		s.position = max(s.options.MinPosition, entry.GenesisPosition)
@@ -315,7 +322,7 @@ func (s *rowSet) addExpiredRows(ctx context.Context, v *view.View) (err error) {
 
 func (s *rowSet) addKey(reader *view.Reader, key string) {
 	normalized := epcis.NormalizeIdentifier(key)
-	s.spellings[key] = append(listAliases(reader, s.shard, normalized), normalized)
+	s.spellings[key] = append(s.listKeyAliases(reader, normalized), normalized)
 	keyIndex := reader.GetPartialIndex(s.shard).(*index)
 	if s.options.HasAllFacts {
 		s.addSpellings(key, epcis.ListSpellings(key))

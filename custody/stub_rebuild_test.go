@@ -42,6 +42,7 @@ func TestShipmentsWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 		// The stub has this key's hold.
 		_, _, err := GetShipment(t.Context(), v, viewtest.Shard, "https://id.gs1.org"+path+"1", 0)
 		testutil.RequireCode(t, err, entry.CodeNotReady)
+		// As at feature level 1, no complete postings show that the stub is another shipment's.
 		_, _, err = GetShipment(t.Context(), v, viewtest.Shard, "https://id.gs1.org"+path+"2", 0)
 		testutil.ExpectFailure(t, "is reducing again after an erasure", err)
 	})

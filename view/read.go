@@ -265,6 +265,11 @@ func (r *Reader) GetKeyIndex(shard entry.ShardName) Index {
 // GetPartialIndex is GetKeyIndex that never waits, so the index may lack any row that is being reduced again.
 func (r *Reader) GetPartialIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
 
+// HasUnknownKeys reports whether GetKeyIndex may wait.
+func (r *Reader) HasUnknownKeys(shard entry.ShardName) bool {
+	return r.getShard(shard).table.hiddenStubs.findAny() != nil
+}
+
 // MayHaveUnlistedSpellings is [client.Client.MayHaveUnlistedSpellings]. If it is false, the shard has only canonical keys.
 func (r *Reader) MayHaveUnlistedSpellings(shard entry.ShardName) bool {
 	return r.getShard(shard).source.MayHaveUnlistedSpellings()

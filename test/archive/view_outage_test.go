@@ -70,18 +70,38 @@ func TestViewWithAnEvictedKeptHeadStartsWhileTheStoreIsDown(t *testing.T) {
 
 func TestStubStopsNoOtherGS1IdentifierWhileTheStoreIsDown(t *testing.T) {
 	t.Parallel()
-	const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
+	checkStubWhileTheStoreIsDown(t, entry.LatestFeatureLevel, linkPrefix+"stub")
+}
+
+func TestStubInAnUpgradedShardStopsOnlyItsOwnGS1Identifier(t *testing.T) {
+	t.Parallel()
+	for name, stubKey := range map[string]string{"unlisted": "https://brand.example/01/04012345123456/21/stub", "URN": "urn:epc:id:sgtin:4012345.012345.stub"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkStubWhileTheStoreIsDown(t, entry.FeatureLevelInitial, stubKey)
+		})
+	}
+}
+
+const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
+
+// checkStubWhileTheStoreIsDown starts a view from a snapshot in which stubKey, a spelling of linkPrefix+"stub", is a stub with an evicted history.
+func checkStubWhileTheStoreIsDown(t *testing.T, level entry.FeatureLevel, stubKey string) {
 	store := filepath.Join(t.TempDir(), "store")
 	cluster := harness.StartCluster(t, devcluster.Options{
-		Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
+		FeatureLevel: level, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
-	appendHandOver := func(serial string) uint64 {
-		return cluster.AppendVerbatim("nl", entry.NewEvent("loaded", []byte(linkPrefix+serial), []byte(`{"holder":"carrier"}`)))
+	appendHandOver := func(key string) uint64 {
+		return cluster.AppendVerbatim("nl", entry.NewEvent("loaded", []byte(key), []byte(`{"holder":"carrier"}`)))
 	}
-	appendHandOver("stub")
-	appendHandOver("other")
+	appendHandOver(stubKey)
+	appendHandOver(linkPrefix + "other")
 	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
-	erasedPosition := appendHandOver("stub")
+	erasedPosition := appendHandOver(stubKey)
+	if level == entry.FeatureLevelInitial {
+		cluster.MustRun("", "upgrade", "finalize", "nl")
+		testutil.Must(cluster.Client.GetRegistry(t.Context(), "nl"))
+	}
 	cluster.MustRun("", "checkpoint", "nl")
 	cluster.MustRun("", "compact", "nl")
 	harness.WaitUntil(t, "the first segment is evicted", func() bool {
@@ -96,7 +116,7 @@ func TestStubStopsNoOtherGS1IdentifierWhileTheStoreIsDown(t *testing.T) {
 	cluster.Nodes[0].Stop()
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
 	cluster.MustStart(cluster.Nodes[0])
-	target := entry.Target{KeyHash: entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl")), []byte(linkPrefix+"stub")), Position: erasedPosition}
+	target := entry.Target{KeyHash: entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl")), []byte(stubKey)), Position: erasedPosition}
 	erasure := cluster.Client.AppendEntries(t.Context(), "nl", entry.NewTombstones([]entry.Target{target})...)[0]
 	testutil.RequireNoError(t, erasure.Err)
 
@@ -104,12 +124,17 @@ func TestStubStopsNoOtherGS1IdentifierWhileTheStoreIsDown(t *testing.T) {
 	t.Cleanup(func() { _ = v.Close() })
 	harness.WaitUntil(t, "the view serves the tombstone", func() bool { return v.GetStatus()[0].Position >= erasure.Receipt.Position })
 	harness.WaitUntil(t, "a read of the stub names the outage", func() bool {
-		_, err := v.Get(t.Context(), "nl", []byte(linkPrefix+"stub"), 0)
+		_, err := v.Get(t.Context(), "nl", []byte(stubKey), 0)
 		return err != nil && strings.Contains(err.Error(), "cannot read the old records")
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), testutil.WaitTimeout)
 	defer cancel()
 	if shipment, _, err := custody.GetShipment(ctx, v, "nl", linkPrefix+"other", 0); err != nil || shipment.Holder != "carrier" {
 		t.Errorf("GetShipment = %+v, %v; expected the holder carrier", shipment, err)
+	}
+	ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if shipment, _, err := custody.GetShipment(ctx, v, "nl", linkPrefix+"stub", 0); err == nil {
+		t.Errorf("GetShipment of the stub = %+v, expected a refusal", shipment)
 	}
 }
