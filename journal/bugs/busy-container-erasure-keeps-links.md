@@ -20,3 +20,9 @@ Deleting the last resort would end that, and make every busy key unerasable. A t
 
 **Considered.** The container's history is the same with and without such a child, so only a scan of the whole log finds the link. Writers cannot refuse the packing, since the parent's copy may be in another entry.
 A tombstone could mark the end of the links with a target that covers no event, such as the genesis. No row matches that, so each `get` would read the history of any container with an erased event, and need a majority.
+
+**Also considered, and not built.**
+
+- Refusing the last resort if a view lists a child of the key. Its index has neither lots, nor expired rows, nor dropped packings, and an eraser need have no view, so the bug would stay.
+- A condition that ignores harmless events, so that no last resort is needed. Only the payload shows a packing, and a replica that has caught up from a peer can have that event as a stub, so the replicas could disagree and fork.
+- A target for a whole key up to a position. A hold that the container gets after that position would still leave its contents at the tombstone, so it needs that condition too.

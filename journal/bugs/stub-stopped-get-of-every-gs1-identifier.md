@@ -12,4 +12,13 @@
 
 **Cost.** None.
 
-**Still open** in the older shards, where [only the evicted history has the key](view-waits-did-not-name-their-cause.md#the-waits-that-remain) (`TestShipmentsWhileTheHistoryOfAStubIsUnavailable`).
+## Upgraded shards
+
+From feature level 2 the replicas' postings of unlisted spellings are complete, and `get` already relies on them for expired rows. So in an older shard it asks a majority whether the identifier has a posting or a hold reference.
+If not, it waits only for a stub under a listed spelling. If the search fails, it waits as before.
+
+**Test.** `TestStubInAnUpgradedShardStopsOnlyItsOwnGS1Identifier`.
+
+**Cost.** Two searches for each such `get`, while the view has a stub.
+
+**Still open** at feature level 1, where a replica answers before its scan of the stored spellings has ended, and for an identifier that has an unlisted spelling (`TestShipmentsWhileTheHistoryOfAStubIsUnavailable`).

@@ -17,6 +17,6 @@
 | Wait | The fact that it needs | Can it be fixed? |
 |---|---|---|
 | A start whose kept head is evicted | The consistency proof has the hashes of the subtrees that follow the old head, within its evicted segment. The view stopped before they existed, and the replicas have given them to the store. Without them, a fork and an extension look alike. | Not from the data that is reachable. Replicas would have to keep 32 bytes for each evicted entry. |
-| `get` of a GS1 identifier beside a snapshot's stub | A stub has only a key hash. Whether that key is another host's link to this shipment, with a hold, is only in the key's evicted events. | Not in a shard that has existed at feature level 1. [Any other](stub-stopped-get-of-every-gs1-identifier.md) answers. |
+| `get` of a GS1 identifier beside a snapshot's stub | A stub has only a key hash. Whether that key is another host's link to this shipment, with a hold, is only in the key's evicted events. | Not at feature level 1. [Later levels](stub-stopped-get-of-every-gs1-identifier.md) answer, unless the shipment has such a link. |
 | `get` of a shipment with an evicted event under an unlisted spelling | A posting has only a position. Whether the event is erased, and to whom it hands the shipment, is in its record; so `holdings` of any party can depend on it. | Not for an event with content. For an erased one, an index that marks its posting would do, which is a new format. |
 | All reads, at a checkpoint that may expire a changed stub | Only the key's history tells whether its row ends there. | Yes, but it is not built. The row could stay pending, but its next event fixes its page, and so the snapshot's hash, by that same fact. Both pages would have to outlast a restart. |

@@ -50,3 +50,9 @@ Postings are derived, so `get` lost such a hold once a majority had rebuilt thei
 
 It reveals what a stub under the canonical key would. A key with `erase` can forge one, which shows another keyless row's open hold on a shipment and lifts none.
 Postings still serve tombstones without a reference. Whoever knows the spelling can add one by erasing the event again.
+
+## An answer of "unknown" for a hold without a reference
+
+It was considered, and not built. The stub of such a hold equals that of a hold under any plain or canonical key, which never has a reference. So one erased hold of any key would stop `get` of every GS1 identifier in the shard,
+until someone who knows the erased key releases it. Limiting the refusal to the shipments with a posting in that entry fixes only the index of c66c6c6, and nothing tells that index from a later one, whose answers are right.
+`TestGetShowsAHoldThatWasErasedWithoutAReferenceBeforeItsIndex` is the expected failure.
