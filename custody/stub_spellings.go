@@ -38,8 +38,10 @@ func (s *rowSet) areStubsUnrelated(ctx context.Context, logClient *client.Client
 	}
 	links := slices.Compact(slices.Sorted(slices.Values(s.stubLinks)))
 	for part := range slices.Chunk(links, proof.MaxSelectorKeys) {
-		for range logClient.FindUnlistedPositions(ctx, s.shard, part, client.Query{To: position}) {
-			return false
+		for positions, err := range logClient.FindUnlistedPositions(ctx, s.shard, part, client.Query{To: position}) {
+			if err != nil || len(positions) != 0 {
+				return false
+			}
 		}
 	}
 	references, err := logClient.FindHoldReferences(ctx, s.shard, links)
