@@ -11,7 +11,11 @@ and leaves it if the source has never had that holder. Repeating the interrupted
 
 **Tests.** `TestCopyKeepsThePendingCopyOfAConcurrentOne`, `TestCopyKeepsAPendingCopyFromAnotherSource`.
 
-**Cost.** One more lookup for each copied grant. Two simultaneous commands can give a key two equal grants, as before. Only a repeat with the same source cleans up after an interrupted copy.
-If two sources disagree on a holder, the one in which its grant has ended still revokes the other's pending copy.
+**Cost.** One more lookup for each copied grant. Only a repeat with the same source cleans up after an interrupted copy.
 
-**Still open.** `TestCopyKeepsAPendingCopyFromASourceThatDisagrees` shows the last case. A pending copy does not record its source, so the command takes it for its own interrupted one.
+**Two sources that disagree.** The command from the source in which a holder's grant had ended still revoked the other's pending copy, because a pending copy does not record its source.
+It now revokes another call's pending copy only if no other shard has a live original, since only then can no command activate it. `TestCopyKeepsAPendingCopyFromASourceThatDisagrees` was the expected failure.
+The cost: to clean up such a copy, the command needs a majority of every shard, and otherwise fails after its own work and names the grant. A leftover whose holder is live elsewhere stays until that grant ends too.
+
+**Equal grants.** Two commands that each issued a pending copy before seeing the other's gave the key two grants. A command now reads the destination before it activates a copy, and revokes its own for an earlier equal one,
+which it takes over. `TestSimultaneousCopiesGiveAKeyOneGrant` shows it. It costs one more read of the destination's state.

@@ -15,3 +15,7 @@ both would make every enrollment in a port depend on another shard. A pin closes
 **Tests.** `TestPinForAPortWithoutAShardHoldsInTheCountrysShard`, and `TestPortRefusesAGrantFromTheCreatorThatTheKeyRefusesInTheCountrysShard`, whose second half is expected to fail.
 
 **Cost.** A port asks the country's shard before a key's first entry under a grant from the creator, and waits up to 500 ms for it.
+
+**Why no fix is possible.** Let the key get the second operator's grant, and write under it, after the split. Only the country's shard then has either fact. The port's log, the registry and the key's request
+are the same as for a new key whose first grant is the creator's, and the documentation promises that this key can write during the outage. Any rule gives both the same answer.
+Use from before the split could be inherited, which needs a new section of the state and leaves this case.

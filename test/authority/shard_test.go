@@ -392,7 +392,8 @@ func TestCopyKeepsAPendingCopyFromASourceThatDisagrees(t *testing.T) {
 	f.issueGrant("admin", "nl/ams", "other", "append")
 	pending := f.issuePendingCopy("paused")
 	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl/ams")
-	testutil.ExpectFailure(t, string(entry.CodeInvalidTarget), f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err)
+	testutil.RequireNoError(t, f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err)
+	f.appendEvent("paused", "nl/rtm")
 }
 
 func TestCopyKeepsAPendingCopyFromAnotherSource(t *testing.T) {
@@ -404,4 +405,26 @@ func TestCopyKeepsAPendingCopyFromAnotherSource(t *testing.T) {
 	f.requireGrantCounts("nl/rtm", map[string]int{"other": 1, "paused": 0})
 	testutil.RequireNoError(t, f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", f.newRotation(pending, "paused"))[0].Err)
 	f.appendEvent("paused", "nl/rtm")
+}
+
+func TestSimultaneousCopiesGiveAKeyOneGrant(t *testing.T) {
+	f := startFixture(t)
+	first := f.issuePendingCopy("scanner")
+	// Two further commands have found no pending copy before they issued theirs.
+	pending := entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: f.getSigner("scanner").GetPublicKey().DerivePendingKey(), Subject: "scanner", Permissions: entry.PermissionAppend}}
+	for _, result := range f.Client.AppendEntries(harness.NewContext(t), "nl/rtm", pending, pending) {
+		testutil.RequireNoError(t, result.Err)
+	}
+	// Two equal originals make this command issue two pending copies itself.
+	other := entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: f.getSigner("other").GetPublicKey(), Subject: "other", Permissions: entry.PermissionAppend}}
+	for _, result := range f.Client.AppendEntries(harness.NewContext(t), "nl", other, other) {
+		testutil.RequireNoError(t, result.Err)
+	}
+	f.MustRun("", "shard", "copy-grants", "nl/rtm", "--from", "nl")
+	f.requireGrantCounts("nl/rtm", map[string]int{"scanner": 1, "other": 1})
+	if actual := f.appendEvent("scanner", "nl/rtm"); actual != first {
+		t.Fatalf("the scanner signed under grant %d, expected %d", actual, first)
+	}
+	// No pending copy remains.
+	f.MustRun("", "rotate", "nl/*", "--public-key", f.getKey("scanner"), "--new-public-key", f.getKey("successor"))
 }

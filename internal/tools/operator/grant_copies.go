@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // grantHolder is what a grant shares with its copy in another shard. No entry links the two.
@@ -25,7 +27,7 @@ type grantHolder struct {
 // It issues each copy to a pending key, selects again, and only then rotates the copy to its holder. A revocation or
 // rotation checks the destination for pending copies after its last entry. So either it fails, or the second selection sees it.
 func CopyGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, originals []entry.GrantState) (results []client.Result, copyCount int) {
-	copier := grantCopier{client: logClient, source: source, destination: destination, isUsed: map[uint64]bool{}}
+	copier := grantCopier{client: logClient, source: source, destination: destination, isUsed: map[uint64]bool{}, yieldedCopies: map[uint64]uint64{}}
 	var err error
 	for err == nil && len(originals) > 0 {
 		var copies []pendingCopy
@@ -63,6 +65,9 @@ type grantCopier struct {
 	copyCount           int
 	// isUsed has the positions of the pending copies that this call has issued or taken over.
 	isUsed map[uint64]bool
+	// yieldedCopies maps the position of an original to that of the last pending copy that this call has given up for an
+	// earlier one. Only a lower position can follow, which ends the retries.
+	yieldedCopies map[uint64]uint64
 }
 
 // pendingCopy is a grant in the destination that the pending key of original's holder holds.
@@ -127,19 +132,26 @@ func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) 
 	if err != nil {
 		return nil, fmt.Errorf("check %s for revocations during the copy: %w", c.source, err)
 	}
+	state, err := c.client.GetConfirmedVerifier(ctx, c.destination)
+	if err != nil {
+		return nil, err
+	}
 	selected := map[uint64]entry.Grant{}
 	for _, grant := range selection.Own {
 		selected[grant.Position] = grant.Grant
 	}
 	var confirmed []pendingCopy
-	var rotations []entry.Entry
+	var rotations, revocations []entry.Entry
 	for _, pending := range copies {
-		original := pending.original
+		original, position := pending.original, pending.issued.Receipt.Position
 		switch current, isSelected := selected[original.Position]; {
 		case !isSelected:
+		case position < cmp.Or(c.yieldedCopies[original.Position], math.MaxUint64) && hasEarlierCopy(state, position, original.PublicKey):
+			c.yieldedCopies[original.Position], changed = position, append(changed, original)
+			revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: position}})
 		case current.PublicKey == original.PublicKey && current.Permissions.Contains(original.Permissions):
 			confirmed = append(confirmed, pending)
-			rotations = append(rotations, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: pending.issued.Receipt.Position, PublicKey: original.PublicKey}})
+			rotations = append(rotations, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: position, PublicKey: original.PublicKey}})
 		default:
 			if original.PublicKey = current.PublicKey; !current.Permissions.Contains(original.Permissions) {
 				original.Permissions, original.TypePrefixes, original.Depth = current.Permissions, current.TypePrefixes, current.Depth
@@ -159,40 +171,59 @@ func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) 
 		}
 		c.addResult(&confirmed[i].original, result)
 	}
-	return changed, nil
+	return changed, c.revokeCopies(ctx, revocations)
+}
+
+// hasEarlierCopy reports whether the copy for key at position was never activated, and follows an equal live one.
+// Simultaneous calls activate only the first.
+func hasEarlierCopy(state *verifier.Verifier, position uint64, key entry.PublicKey) bool {
+	copied, isFound := state.GetGrant(position)
+	return isFound && copied.PublicKey.IsPending() && slices.ContainsFunc(slices.Concat(state.ListGrantsOf(key), state.ListGrantsOf(copied.PublicKey)), func(other verifier.Grant) bool {
+		return other.Position < position && other.IsLive(state.GetTimestamp()) && other.Parent == copied.Parent && other.Subject == copied.Subject &&
+			other.CheckWithin(&copied.Grant) == nil && copied.CheckWithin(&other.Grant) == nil
+	})
 }
 
 // settlePendingCopies revokes the remaining pending copies of this call, and those of other calls whose original has ended
 // or changed in the source. A revocation has no condition, so it could hit a copy that a concurrent call has just activated.
-// It therefore activates those whose original is still selected, and leaves those from another source.
+// It therefore activates those whose original is still selected, and leaves those that can be from another source.
 func (c *grantCopier) settlePendingCopies(ctx context.Context) error {
-	copies, err := c.listPendingCopies(ctx)
-	if err != nil || len(copies) == 0 {
+	state, err := c.client.GetConfirmedVerifier(ctx, c.destination)
+	if err != nil {
 		return err
+	}
+	copies := c.listPendingCopies(state)
+	if len(copies) == 0 {
+		return nil
 	}
 	selection, selectionErr := selectGrants(ctx, c.client, c.source, c.destination, false)
 	history, historyErr := fetchGrantHistory(ctx, c.client, c.source)
 	if err := errors.Join(selectionErr, historyErr); err != nil {
 		return err
 	}
-	originals, isFromSource := map[grantHolder][]entry.Grant{}, map[grantHolder]bool{}
+	// holderKeys maps each pending holder that the source has had to its own key.
+	originals, holderKeys := map[grantHolder][]entry.Grant{}, map[grantHolder]entry.PublicKey{}
 	for _, original := range selection.Own {
 		holder := grantHolder{original.PublicKey.DerivePendingKey(), original.Subject}
 		originals[holder] = append(originals[holder], original.Grant)
 	}
 	for _, grant := range history {
 		for _, key := range grant.keys {
-			isFromSource[grantHolder{key.DerivePendingKey(), grant.subject}] = true
+			holderKeys[grantHolder{key.DerivePendingKey(), grant.subject}] = key
 		}
 	}
 	var rotations, revocations []entry.Entry
+	var foreignCopies []entry.GrantState
 	for _, pending := range copies {
 		holder := grantHolder{pending.PublicKey, pending.Subject}
 		index := slices.IndexFunc(originals[holder], func(original entry.Grant) bool { return pending.CheckWithin(&original) == nil })
-		if index >= 0 && !c.isUsed[pending.Position] {
+		if index >= 0 && !c.isUsed[pending.Position] && !hasEarlierCopy(state, pending.Position, originals[holder][index].PublicKey) {
 			rotations = append(rotations, entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: pending.Position, PublicKey: originals[holder][index].PublicKey}})
-		} else if isFromSource[holder] {
+		} else if index >= 0 || c.isUsed[pending.Position] {
 			revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: pending.Position}})
+		} else if key, isFromSource := holderKeys[holder]; isFromSource {
+			pending.PublicKey = key
+			foreignCopies = append(foreignCopies, pending)
 		}
 	}
 	for i, result := range c.client.AppendEntries(ctx, c.destination, rotations...) {
@@ -202,6 +233,43 @@ func (c *grantCopier) settlePendingCopies(ctx context.Context) error {
 			err = cmp.Or(err, result.Err)
 		}
 	}
+	err = cmp.Or(err, c.revokeCopies(ctx, revocations))
+	// This is last, since it waits for every shard.
+	revocations, planErr := c.planOrphanRevocations(ctx, foreignCopies)
+	return cmp.Or(err, planErr, c.revokeCopies(ctx, revocations))
+}
+
+// planOrphanRevocations returns a revocation of each of copies, which have their holders' keys, unless a third shard has a live original.
+// A pending copy does not record its source, and a concurrent call could still activate it from that shard.
+func (c *grantCopier) planOrphanRevocations(ctx context.Context, copies []entry.GrantState) (revocations []entry.Entry, _ error) {
+	if len(copies) == 0 {
+		return nil, nil
+	}
+	shards, _, err := c.client.ResolveKnownShards(ctx, c.destination.GetCountry()+"/*")
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range shards {
+		if shard == c.source || shard == c.destination || shard.IsRegistry() || len(copies) == 0 {
+			continue
+		}
+		state, err := c.client.GetConfirmedVerifier(ctx, shard)
+		if err != nil {
+			return nil, fmt.Errorf("check whether the pending copy at position %d of %s is from %s; end it with 'chainlog revoke --grant' if no other copy runs: %w", copies[0].Position, c.destination, shard, err)
+		}
+		copies = slices.DeleteFunc(copies, func(pending entry.GrantState) bool {
+			return slices.ContainsFunc(state.ListGrantsOf(pending.PublicKey), func(original verifier.Grant) bool {
+				return original.IsLive(state.GetTimestamp()) && original.Subject == pending.Subject && pending.CheckWithin(&original.Grant) == nil
+			})
+		})
+	}
+	for _, pending := range copies {
+		revocations = append(revocations, entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: pending.Position}})
+	}
+	return revocations, nil
+}
+
+func (c *grantCopier) revokeCopies(ctx context.Context, revocations []entry.Entry) (err error) {
 	for _, result := range c.client.AppendEntries(ctx, c.destination, revocations...) {
 		if entry.GetCode(result.Err) != entry.CodeInvalidTarget { // Another command has ended the copy.
 			err = cmp.Or(err, result.Err)
@@ -210,12 +278,8 @@ func (c *grantCopier) settlePendingCopies(ctx context.Context) error {
 	return err
 }
 
-// listPendingCopies returns the live pending copies that the client's key has issued in the destination.
-func (c *grantCopier) listPendingCopies(ctx context.Context) (copies []entry.GrantState, _ error) {
-	state, err := c.client.GetConfirmedVerifier(ctx, c.destination)
-	if err != nil {
-		return nil, err
-	}
+// listPendingCopies returns the live pending copies that the client's key has issued in state, the destination's.
+func (c *grantCopier) listPendingCopies(state *verifier.Verifier) (copies []entry.GrantState) {
 	for _, grant := range state.ListGrants() {
 		if !grant.PublicKey.IsPending() || !grant.IsLive(state.GetTimestamp()) {
 			continue
@@ -224,7 +288,7 @@ func (c *grantCopier) listPendingCopies(ctx context.Context) (copies []entry.Gra
 			copies = append(copies, grant.GrantState)
 		}
 	}
-	return copies, nil
+	return copies
 }
 
 // CheckEarlierCopies fails if the client's key has issued a live grant in destination whose holder was revoked or
