@@ -60,6 +60,11 @@ type proposalFileEntry struct {
 
 // Prepare numbers entries for the root keys of shard, and returns them for a Proposal.
 func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...entry.Entry) ([]ProposedEntry, error) {
+	return c.PrepareBeside(ctx, shard, nil, entries...)
+}
+
+// PrepareBeside is Prepare with sequence numbers that differ from those of others, unless those hold all 256 streams of the root keys.
+func (c *Client) PrepareBeside(ctx context.Context, shard entry.ShardName, others []ProposedEntry, entries ...entry.Entry) ([]ProposedEntry, error) {
 	state, err := c.getWriterState(ctx, shard, c.signer.GetPublicKey())
 	if err != nil {
 		return nil, err
@@ -70,6 +75,7 @@ func (c *Client) Prepare(ctx context.Context, shard entry.ShardName, entries ...
 	}
 	definition, _ := route.state.GetShard(shard)
 	rootSession := newSession(state.shardID, state.getRootGrant())
+	rootSession.avoidProposedStreams(others)
 	proposed, nextSequence := make([]ProposedEntry, len(entries)), rootSession.firstSequence
 	for i, content := range entries {
 		if err := epcis.CheckEvents(content.Events...); err != nil {

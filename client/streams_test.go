@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,6 +77,26 @@ func TestWriterThatKeepsLosingItsStreamNamesTheLimit(t *testing.T) {
 			t.Fatalf("the error is %v, expected the limit of 256 streams", err)
 		}
 	})
+}
+
+func TestProposalAvoidsTheStreamsOfOpenOnesInItsDirectory(t *testing.T) {
+	const freeStream = 7
+	f, directory, content := newFixture(t, 1), t.TempDir(), entry.Entry{Kind: entry.KindEvents}
+	template := testutil.Must(f.client.Prepare(t.Context(), shard, content))[0]
+	var open client.Proposal
+	for stream := range 256 {
+		other := template
+		if other.Entry.Stream = uint8(stream); stream == freeStream {
+			other.ShardID, other.Genesis = entry.Hash{1}, nil
+		}
+		open.Entries = append(open.Entries, other)
+	}
+	testutil.RequireNoError(t, client.SaveProposal(filepath.Join(directory, "open"), &open))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "other.json"), []byte(`{"entries": 1}`), 0o600))
+	for range 2 {
+		proposed := testutil.Must(f.client.PrepareBeside(t.Context(), shard, client.ListProposedEntries(directory), content))
+		requireEqual(t, "stream", proposed[0].Entry.Stream, freeStream)
+	}
 }
 
 func TestOpenProposalsOfOneShardDoNotCollide(t *testing.T) {

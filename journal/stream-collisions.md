@@ -13,6 +13,9 @@ entries in flight are settled. Each turn is a new session. All 60,000 appends ar
 
 **Cost.** None up to 256 Writers. Beyond that, an entry that waits for a stream throughout an outage is refused with `overloaded`, not `no_quorum`.
 
+**Proposals of separate commands.** Of 64 proposals that were prepared before any was submitted, several were refused after the root keys had signed them. `--prepare` now reads the other proposals in its file's directory,
+and takes a stream on which none is open: `TestProposalAvoidsTheStreamsOfOpenOnesInItsDirectory`. A counter in the nodes would also cover other directories, but each replica would have its own, and lose it at a restart.
+
 **Open.** Every node and consumer keeps each stream's last sequence number for the life of its grant, since that is what makes a resend safe. So any format must bound the streams, and with
 them the sessions in flight. In this format, two of 257 open proposals always share a stream and sequence number. Signing a proposal for several streams would let anyone submit it several times.
 A new entry version could give the root keys more streams. That is untried.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -98,6 +99,7 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 		return asUsageError(entry.Errorf(entry.CodeAlreadyExists, "%s exists and may hold signatures; choose another path", change.preparePath))
 	}
 	var proposal client.Proposal
+	others := client.ListProposedEntries(filepath.Dir(change.preparePath))
 	// A wildcard, or a port without its own shard, can resolve to another shard by the time of the submission.
 	isIndirect := func(name string) bool { return name != "" && !slices.Contains(change.shards, entry.ShardName(name)) }
 	needsScope := slices.ContainsFunc(strings.Split(change.scope.Pattern, ","), isIndirect) || change.scope.OldKey != (entry.PublicKey{})
@@ -111,7 +113,7 @@ func (app *application) prepareShardChange(ctx context.Context, logClient *clien
 			needsScope = needsScope || change.scope.Pattern != ""
 			continue
 		}
-		proposed, err := logClient.Prepare(ctx, shard, entries...)
+		proposed, err := logClient.PrepareBeside(ctx, shard, others, entries...)
 		if err != nil {
 			return err
 		}
