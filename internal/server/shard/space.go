@@ -8,14 +8,13 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
 const (
 	// diskFullRetryDelay is the retry hint of an entry that is refused for lack of space.
 	diskFullRetryDelay = time.Second
-	// minFreeBytes of the reserve are kept from followers, so that their node can store the registry
-	// change that moves a shard away.
-	minFreeBytes = 48 << 20
+	minFreeBytes       = storage.MinFreeBytes
 	// finalEntryBytes of entries are stored even then, which keeps quiet shards current.
 	finalEntryBytes = 8 << 20
 	// diskBytesPerEntryByte covers the write-ahead log, the segment and the index.

@@ -17,6 +17,9 @@ const (
 	backfillSyncBytes = 64 << 20
 	// maxJoinRecordCount is the most records that the join copies while appends wait.
 	maxJoinRecordCount = 4096
+	// MinFreeBytes of the reserve are kept from a replica's entries and earlier records, so that its node
+	// can store the registry and the other shards' revocations.
+	MinFreeBytes = 48 << 20
 )
 
 var allPositions = Range{1, math.MaxUint64}
@@ -245,6 +248,9 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 	if position >= b.log.base {
 		return b.syncPrefix(ctx)
 	}
+	if err := b.checkSpace(); err != nil {
+		return err
+	}
 	state, err := b.restoreVerifier(ctx, position)
 	if err != nil {
 		return err
@@ -275,9 +281,24 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 			}
 			unsyncedBytes = 0
 		}
+		if err := b.checkSpace(); err != nil && b.prefix.getPosition() < b.log.base {
+			return errors.Join(err, b.syncPrefix(ctx))
+		}
 	}
 	b.state = state
 	return b.syncPrefix(ctx)
+}
+
+// checkSpace fails with ErrNoSpace below both the reserve and MinFreeBytes. A size that cannot be read prevents nothing.
+func (b *backfill) checkSpace() error {
+	options := &b.shard.store.options
+	if options.GetFreeBytes == nil {
+		return nil
+	}
+	if freeBytes, err := options.GetFreeBytes(); err == nil && freeBytes < min(options.ReserveBytes, MinFreeBytes) {
+		return fmt.Errorf("%d bytes are free, which leaves no room for the records after position %d: %w", freeBytes, b.prefix.getPosition(), ErrNoSpace)
+	}
+	return nil
 }
 
 // restoreVerifier returns the verifier at position, the end of the prefix.
