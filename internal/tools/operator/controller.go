@@ -132,7 +132,8 @@ func (c *Controller) observeCopy(cluster *clusterState, shard registry.ShardDefi
 		return nil
 	}
 	blocked, isKnown := c.blockedCopies[key]
-	if !isKnown || blocked.position != destination.report.GetPosition() {
+	// A voter's position follows the new entries, and so shows no progress of its copy.
+	if !isKnown || !destination.isVoting() && blocked.position != destination.report.GetPosition() {
 		blocked = blockedCopy{since: time.Now(), position: destination.report.GetPosition()}
 	}
 	blocked.wasCanceled = time.Since(blocked.since) >= c.DeadAfter

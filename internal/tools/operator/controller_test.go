@@ -25,7 +25,6 @@ func TestMoveToAVotingSpareIsCanceledOnlyIfItsHistoryDoesNotFit(t *testing.T) {
 	for _, report := range cluster.reports {
 		findShardReport(report, shard.Name).ActiveSetIndex = shard.ListOpenSets()[1].Index
 	}
-	controller := Controller{blockedCopies: map[replicaKey]blockedCopy{}}
 	for _, test := range []struct {
 		problemCode   string
 		firstPosition uint64
@@ -38,6 +37,9 @@ func TestMoveToAVotingSpareIsCanceledOnlyIfItsHistoryDoesNotFit(t *testing.T) {
 		{"replica_not_open", 50, false},
 	} {
 		cluster.reports[4].Problems, findShardReport(cluster.reports[4], shard.Name).FirstPosition = []*api.Problem{{Code: test.problemCode}}, test.firstPosition
+		// The spare has stored new entries since it was first blocked.
+		findShardReport(cluster.reports[4], shard.Name).Position = 200
+		controller := Controller{DeadAfter: time.Hour, blockedCopies: map[replicaKey]blockedCopy{{shard.Name, "n4"}: {since: time.Now().Add(-2 * time.Hour), position: 100}}}
 		_, rollbackErr := cluster.planRollback(shard)
 		status := cluster.getShardStatus(shard)
 		copyErr := controller.observeCopy(cluster, shard, status.findReplica("n4"))
