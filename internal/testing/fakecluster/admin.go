@@ -22,6 +22,11 @@ func (s *adminService) Compact(_ context.Context, request *connect.Request[api.C
 	return connect.NewResponse(&api.CompactResponse{CompactedPosition: request.Msg.MinPosition}), nil
 }
 
+// StoreRecords answers as a node without an object store does.
+func (*adminService) StoreRecords(context.Context, *connect.Request[api.StoreRecordsRequest]) (*connect.Response[api.StoreRecordsResponse], error) {
+	return connect.NewResponse(&api.StoreRecordsResponse{}), nil
+}
+
 // ListCompactRequests returns the Compact calls that the node has received.
 func (n *Node) ListCompactRequests() []*api.CompactRequest {
 	n.mutex.Lock()
