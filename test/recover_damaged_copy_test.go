@@ -1,9 +1,9 @@
 package test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -18,8 +18,10 @@ import (
 )
 
 // loseAllButADamagedCopy backs up a country, and runs change with a node outside its replica sets. It then restores the registry's
-// nodes from that backup, and starts them beside that node, whose copy of the registry has damaged state files.
-func loseAllButADamagedCopy(t *testing.T, change func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process)) (_ *harness.Cluster, survivor *devcluster.Process, headDirectory string) {
+// nodes from that backup, and starts them beside that node, whose copy of the registry damageCopy has changed.
+func loseAllButADamagedCopy(t *testing.T, change func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process),
+	damageCopy func(t *testing.T, directory string),
+) (_ *harness.Cluster, survivor *devcluster.Process, headDirectory string) {
 	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 4, Shards: []entry.ShardName{"nl/ams"}}), t.TempDir()
 	replicas, others := partitionNodes(t, cluster, "nl/_registry")
 	survivor = others[0]
@@ -27,11 +29,11 @@ func loseAllButADamagedCopy(t *testing.T, change func(cluster *harness.Cluster, 
 	cluster.MustRun("", "backup", "nl/*", directory)
 	change(cluster, replicas, survivor)
 	cluster.MustRun("", "status", "--wait")
+	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
+	harness.WaitUntil(t, "the survivor has copied the registry", func() bool { return waitForRegistryHead(t, survivor).Size >= size })
 	survivor.Stop()
 	wipeNodes(t, replicas...)
-	for _, path := range testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "zz.registry-copy", "state*"))) {
-		testutil.RequireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
-	}
+	damageCopy(t, filepath.Join(survivor.DataDirectory, "storage", "shards", "zz.registry-copy"))
 	for _, process := range replicas {
 		restoreOnNode(cluster, process, directory)
 	}
@@ -39,65 +41,117 @@ func loseAllButADamagedCopy(t *testing.T, change func(cluster *harness.Cluster, 
 	return cluster, survivor, filepath.Join(directory, "heads")
 }
 
-func TestRecoverNamesAStoredPortThatOnlyADamagedRegistryCopyLists(t *testing.T) {
+func createPortOnSurvivor(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
+	cluster.MustRun("", "shard", "create", "nl/vli", "--nodes", replicas[0].Name+","+replicas[1].Name+","+survivor.Name)
+	cluster.MustRun(`{"key":"port-event","type":"gate_in"}`, "append", "nl/vli")
+}
+
+func damageCopyState(t *testing.T, directory string) {
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(directory, "state*"))) {
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	}
+}
+
+func TestRecoverKeepsAPortThatOnlyADamagedRegistryCopyLists(t *testing.T) {
 	t.Parallel()
-	cluster, survivor, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
-		cluster.MustRun("", "shard", "create", "nl/vli", "--nodes", replicas[0].Name+","+replicas[1].Name+","+survivor.Name)
+	cluster, _, heads := loseAllButADamagedCopy(t, createPortOnSurvivor, damageCopyState)
+	harness.WaitUntil(t, "the registry is recovered", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
+	harness.WaitUntil(t, "the port is recovered", func() bool { return cluster.RecoverWithLoss("nl/vli").ExitCode == 0 })
+	if result := cluster.MustRun("", "read", "nl/vli"); !strings.Contains(result.Stdout, "port-event") {
+		t.Fatalf("the port lacks its event: %s", result)
+	}
+}
+
+func TestRecoverNamesAPortWhoseRecordIsDamagedInTheLastRegistryCopy(t *testing.T) {
+	t.Parallel()
+	cluster, survivor, heads := loseAllButADamagedCopy(t, createPortOnSurvivor, func(t *testing.T, directory string) {
+		path := testutil.Must(filepath.Glob(filepath.Join(directory, "*", "*.records")))[0]
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte("nl/vli"), []byte("NL/VLI")), 0o600))
 	})
-	waitForRecoverRefusal(t, cluster, "stores shard nl/vli", "nl/_registry", "--head", heads)
-	if !hasFileWithText(t, getQuarantinePath(survivor), "nl/vli") {
+	waitForRecoverRefusal(t, cluster, "its record at position 3 is damaged", "nl/_registry", "--head", heads)
+	if !hasFileWithText(t, getQuarantinePath(survivor), "NL/VLI") {
 		t.Error("the node has deleted its damaged copy of the registry")
 	}
-	var err error
-	if result := cluster.Run("", "recover", "nl/_registry", "--head", heads); result.ExitCode != 0 {
-		err = fmt.Errorf("recover does not use the intact records of the damaged copy: %s", result)
-	}
-	testutil.ExpectFailure(t, "stores shard nl/vli", err)
+	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(survivor)))
+	waitForRecoverRefusal(t, cluster, "stores shard nl/vli", "nl/_registry", "--head", heads)
 }
 
 func TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists(t *testing.T) {
 	t.Parallel()
-	cluster, survivor, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
+	var receipts []harness.ResultLine
+	cluster, _, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
 		cluster.MustRun("", "shard", "move", "nl/rtm", "--from", replicas[0].Name, "--to", survivor.Name)
-		appendForReceipts(t, cluster, 3)
-	})
-	harness.WaitUntil(t, "the registry is recovered", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
-	var err error
-	harness.WaitUntil(t, "recover succeeds or names the survivor", func() bool {
-		result := cluster.Run("", "recover", "nl/rtm", "--head", heads, "--timeout", "20s")
-		if strings.Contains(result.Stderr, survivor.Name) && result.ExitCode != 0 {
-			err = errors.New("recover cannot use the survivor: " + result.Stderr)
-		}
-		return result.ExitCode == 0 || err != nil
-	})
-	testutil.ExpectFailure(t, "cannot use the survivor", err)
+		receipts = appendForReceipts(t, cluster, 3)
+	}, damageCopyState)
+	harness.WaitUntil(t, "the country is recovered", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
+	requireReceiptsInLog(t, cluster, receipts)
 }
 
-func TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged(t *testing.T) {
+func TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
+	cluster, _, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
+		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[0].Name, "--to", survivor.Name)
+		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", survivor.Name, "--to", replicas[0].Name)
+		harness.WaitUntil(t, "the survivor has deleted its replica", func() bool {
+			return len(testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "nl._registry")))) == 0
+		})
+	}, damageCopyState)
+	const refusal = "changes the registry's own replicas"
+	testutil.ExpectFailure(t, refusal, waitForRecoverOutcome(t, cluster, refusal, "nl/_registry", "--head", heads))
+	cluster.MustRun("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=2")
+}
+
+// loseAllButAMovedRegistry moves moveCount replicas of the registry, and wipes all nodes but one target, whose state files it damages.
+// runRecovery resumes the registry there, with the position that the last call was offered.
+func loseAllButAMovedRegistry(t *testing.T, moveCount int) (_ *harness.Cluster, survivor *devcluster.Process, runRecovery func() harness.Result) {
+	// Only nodes that share a shard of the genesis connect.
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 3 + moveCount, Shards: []entry.ShardName{"nl/rtm", "nl/vli", "nl/ter", "nl/del"}})
 	replicas, others := partitionNodes(t, cluster, "nl/_registry")
-	survivor := others[0]
-	cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[2].Name, "--to", survivor.Name)
+	survivor = others[0]
+	for index, target := range others {
+		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[index].Name, "--to", target.Name)
+	}
 	cluster.MustRun("", "status", "--wait")
 	cluster.MustRun("", "compact", "nl/*") // wipes the write-ahead logs
 	survivor.Stop()
-	wipeNodes(t, replicas...)
-	for _, path := range testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "*registry*", "state*"))) {
-		testutil.RequireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	wipeNodes(t, slices.Concat(replicas, others[1:])...)
+	for _, directory := range testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "*registry*"))) {
+		damageCopyState(t, directory)
 	}
 	cluster.MustStart(cluster.Nodes...)
 	keyFile := filepath.Join(filepath.Dir(survivor.Command[slices.Index(survivor.Command, "--config")+1]), "node.key")
 	acceptance, offer := "nl/_registry=0", regexp.MustCompile(`nl/_registry=\d+`)
-	var err error
-	harness.WaitUntil(t, "recover succeeds, or a learner finds no source of the records", func() bool {
-		result := cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", acceptance, "--key-file", keyFile, "--lost-node", replicas[2].Name, "--timeout", "15s")
+	return cluster, survivor, func() harness.Result {
+		result := cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", acceptance, "--key-file", keyFile, "--timeout", "15s")
 		t.Log(result)
 		acceptance = cmp.Or(offer.FindString(result.Stderr), acceptance)
-		if result.ExitCode != 0 && strings.Contains(result.Stderr, "needs no recovery") && strings.Contains(string(testutil.Must(os.ReadFile(replicas[0].LogFile))), "holds positions 1 to 0") {
-			err = errors.New("the learners do not fetch the records from their leader")
+		return result
+	}
+}
+
+func TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged(t *testing.T) {
+	t.Parallel()
+	cluster, survivor, runRecovery := loseAllButAMovedRegistry(t, 1)
+	harness.WaitUntil(t, "the registry is recovered", func() bool { return runRecovery().ExitCode == 0 })
+	cluster.MustRun("", "status", "nl/_registry", "--wait")
+	if current, _ := partitionNodes(t, cluster, "nl/_registry"); !slices.Contains(current, survivor) {
+		t.Errorf("the registry has lost its move to %s", survivor.Name)
+	}
+	cluster.MustRun("", "shard", "create", "nl/ams")
+}
+
+func TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead(t *testing.T) {
+	t.Parallel()
+	_, survivor, runRecovery := loseAllButAMovedRegistry(t, 2)
+	countGenerations := func() int { return bytes.Count(testutil.Must(os.ReadFile(survivor.LogFile)), []byte("starting a generation")) }
+	earlierCount := countGenerations()
+	var err error
+	harness.WaitUntil(t, "recover succeeds, or fails after it has resumed the registry", func() bool {
+		result := runRecovery()
+		if result.ExitCode != 0 && countGenerations() > earlierCount {
+			err = errors.New("the registry has resumed, but has no signed head")
 		}
 		return result.ExitCode == 0 || err != nil
 	})
-	testutil.ExpectFailure(t, "do not fetch the records", err)
+	testutil.ExpectFailure(t, "but has no signed head", err)
 }

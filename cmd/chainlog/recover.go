@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -75,11 +76,23 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 				}
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-				failures := client.MapShards(shards, func(shard entry.ShardName) error {
+				runRecovery := func(shard entry.ShardName) error {
 					if isDryRun {
 						return app.printRecoveryPlan(ctx, countryOperator, shard, getOptions(shard))
 					}
 					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard))
+				}
+				// A shard whose move only the object store's registry has refuses until the registry has given that up.
+				registryName := entry.GetRegistryName(countryOperator.Country)
+				recoverRegistry := sync.OnceValue(func() error { return runRecovery(registryName) })
+				if getOptions(registryName).AcceptLossAfter != nil {
+					_ = recoverRegistry() // MapShards reports the result.
+				}
+				failures := client.MapShards(shards, func(shard entry.ShardName) error {
+					if shard == registryName {
+						return recoverRegistry()
+					}
+					return runRecovery(shard)
 				})
 				// The nodes do this too, but later, and only with a split that is still valid.
 				if index := slices.Index(shards, entry.ShardName(countryOperator.Country)); index >= 0 && failures[index] == nil && !isDryRun {

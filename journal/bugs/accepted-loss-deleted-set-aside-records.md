@@ -1,4 +1,4 @@
-# An accepted loss deleted the records after a damaged one (partly open)
+# An accepted loss deleted the records after a damaged one
 
 **Found by** a model-run review of the known issues.
 
@@ -10,6 +10,6 @@
 
 **Tests.** `TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine`. Its end is the expected failure for a damaged record, which keeps erased content there.
 
-**Still open.** Entries after a gap that only a write-ahead log has are deleted. They are Raft proposals, for which the quarantine has no format or erasure.
+The entries that only a write-ahead log has are [kept too](accepted-gap-deleted-logged-entries.md).
 
 **Cost.** The recovery needs free space for the copy. `status` reports `records_quarantined`, and `compact` fails, until an operator removes the directory. A crash during the copy leaves a partial directory that is reported, but not erased.

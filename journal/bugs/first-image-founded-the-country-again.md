@@ -1,4 +1,4 @@
-# An image from a node's first start founded the country again (partly open)
+# An image from a node's first start founded the country again
 
 **Found by** an independent model-run test of object stores.
 
@@ -13,6 +13,11 @@
 An independent model-run test found two faults in that fix. A silent first store used up the timeout, and so hid the second. And every restart of a founding node waited for a silent store, 21 s with 24 shards.
 The stores are now asked together, and only for a replica without records (`TestSilentFirstStoreHidesNoObjectOfTheSecond`, `TestReplicaWithRecordsOpensWithoutAskingTheStore`).
 
-**Still open.** Without a store that answers at that start, the disks equal those of a first start, which must need no store. No node has the fact. `TestFirstImageDoesNotFoundAShardAgainWithoutAnObjectStore` is the expected failure.
+Without a store that answers, one such image still sufficed beside empty disks, because one node's claim founded a shard. A shard of the genesis now needs the claim of a majority of its nodes.
+`init` gives it to all of them, so a first start still tolerates a replaced disk on a minority (`TestFirstImageBesideEmptyDisksDoesNotFoundTheCountryAgain`).
+
+**What no fix reaches.** If a majority boots from such images and the other disks are empty, every byte on every disk equals that of a first start, which must need no store. No node has the fact, and every replica has failed.
+Requiring the claim of all nodes would only move that bound, and make one reboot during a first start need `recover`. `TestFirstImageDoesNotFoundAShardAgainWithoutAnObjectStore` is the expected failure.
 
 **Cost.** Two listings for each shard of the genesis at a node's first start, which a silent store delays by 5 s for each batch of shards that it opens.
+If a majority of a shard's nodes first starts without the `data/` of `init`, or reboots before it has met its peers, that shard needs `recover --accept-loss-after SHARD=0`.

@@ -8,9 +8,17 @@
 
 **Fix.** The node moves a damaged copy to the quarantine. A recovery of the registry from heads refuses while an answering node stores a shard that it does not list, until its position is named.
 
-**Test.** `TestRecoverNamesAStoredPortThatOnlyADamagedRegistryCopyLists`.
+A recovery of the registry also reads such copies, on every node that answers. A node stores only records under a majority-signed head, so they are committed even if the damage has destroyed that head.
+The holder returns the intact frames that lead from the recovery's last chain hash to one that it has stored, and the recovering node verifies their entries. If the copy has further records, the loss must be named.
 
-**Still open**, for lack of time. `recover` does not read the intact records of that copy; the end of the test is expected to fail. So it cannot use a replica whose move only that copy has (`TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists`),
-and a registry that resumes on a node to which it had moved gets no head, because the empty peers fetch only from the genesis's nodes (`TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged`).
+A registry that resumed on a node to which it had moved, with no head left, got none: the empty peers fetched only from the nodes of the genesis, and a head had only the signatures of the first majority of those.
+They now fetch from their leader too. If the node's copy rejects the head, it takes the signatures of all of them, which include a majority of the later set if one replica has moved.
 
-**Cost.** One directory in the quarantine for each damaged copy.
+**Tests.** `TestRecoverKeepsAPortThatOnlyADamagedRegistryCopyLists`, `TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists`, `TestRecoverNamesAPortWhoseRecordIsDamagedInTheLastRegistryCopy`,
+`TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged` and `TestCollectAllSignaturesAddsThoseThatFollowTheMajority`.
+
+**Still open.** A node takes part only in replica sets that a signed head shows, and only the new set can sign one. So a damaged copy is used only up to a move of the registry itself
+(`TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry`), and a registry whose majority has moved gets no head if every state file is damaged (`TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead`).
+Both are expected failures. Continuing through the move was rejected: if one of the common nodes is gone, the recovered registry would never get a head. A fix needs nodes that adopt an unsigned placement on an operator's word.
+
+**Cost.** One directory in the quarantine for each damaged copy, the peers' call `FetchDamagedRegistry`, and one field of a node's status.

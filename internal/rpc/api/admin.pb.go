@@ -111,6 +111,8 @@ type GetStatusResponse struct {
 	HasSecondObjectStore *bool `protobuf:"varint,46,opt,name=has_second_object_store,json=hasSecondObjectStore,proto3,oneof" json:"has_second_object_store,omitempty"`
 	// True if the node has an `object_store` without `access=read-only`.
 	HasWritableObjectStore bool `protobuf:"varint,56,opt,name=has_writable_object_store,json=hasWritableObjectStore,proto3" json:"has_writable_object_store,omitempty"`
+	// With list_stored_shards: true if the node's quarantine has a damaged copy of the registry.
+	HasDamagedRegistryCopy bool `protobuf:"varint,63,opt,name=has_damaged_registry_copy,json=hasDamagedRegistryCopy,proto3" json:"has_damaged_registry_copy,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *GetStatusResponse) GetHasSecondObjectStore() bool {
 func (x *GetStatusResponse) GetHasWritableObjectStore() bool {
 	if x != nil {
 		return x.HasWritableObjectStore
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetHasDamagedRegistryCopy() bool {
+	if x != nil {
+		return x.HasDamagedRegistryCopy
 	}
 	return false
 }
@@ -2039,7 +2048,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xbd\x06\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xf8\x06\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
@@ -2061,7 +2070,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClients\x12,\n" +
 	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStore\x12:\n" +
 	"\x17has_second_object_store\x18. \x01(\bH\x00R\x14hasSecondObjectStore\x88\x01\x01\x129\n" +
-	"\x19has_writable_object_store\x188 \x01(\bR\x16hasWritableObjectStoreB\x1a\n" +
+	"\x19has_writable_object_store\x188 \x01(\bR\x16hasWritableObjectStore\x129\n" +
+	"\x19has_damaged_registry_copy\x18? \x01(\bR\x16hasDamagedRegistryCopyB\x1a\n" +
 	"\x18_has_second_object_store\"n\n" +
 	"\x0eOutdatedClient\x12\x1d\n" +
 	"\n" +

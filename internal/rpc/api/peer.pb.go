@@ -1202,6 +1202,211 @@ func (x *FetchSnapshotFileResponse) GetData() []byte {
 	return nil
 }
 
+type FetchDamagedRegistryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the history.
+	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	ChainHash     []byte `protobuf:"bytes,2,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchDamagedRegistryRequest) Reset() {
+	*x = FetchDamagedRegistryRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchDamagedRegistryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchDamagedRegistryRequest) ProtoMessage() {}
+
+func (x *FetchDamagedRegistryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchDamagedRegistryRequest.ProtoReflect.Descriptor instead.
+func (*FetchDamagedRegistryRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FetchDamagedRegistryRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *FetchDamagedRegistryRequest) GetChainHash() []byte {
+	if x != nil {
+		return x.ChainHash
+	}
+	return nil
+}
+
+type FetchDamagedRegistryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encodings of the next intact records, concatenated. There may be none.
+	Records []byte `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
+	// The end of the copy, or 0 if it does not continue that history.
+	LastPosition  uint64 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchDamagedRegistryResponse) Reset() {
+	*x = FetchDamagedRegistryResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchDamagedRegistryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchDamagedRegistryResponse) ProtoMessage() {}
+
+func (x *FetchDamagedRegistryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchDamagedRegistryResponse.ProtoReflect.Descriptor instead.
+func (*FetchDamagedRegistryResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FetchDamagedRegistryResponse) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *FetchDamagedRegistryResponse) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+type FetchLoggedEntriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The number of bytes that earlier calls have returned.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchLoggedEntriesRequest) Reset() {
+	*x = FetchLoggedEntriesRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchLoggedEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchLoggedEntriesRequest) ProtoMessage() {}
+
+func (x *FetchLoggedEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchLoggedEntriesRequest.ProtoReflect.Descriptor instead.
+func (*FetchLoggedEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FetchLoggedEntriesRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *FetchLoggedEntriesRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type FetchLoggedEntriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next bytes of their encodings as records, each with the timestamp of its proposal. It is empty at the end.
+	Records       []byte `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchLoggedEntriesResponse) Reset() {
+	*x = FetchLoggedEntriesResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchLoggedEntriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchLoggedEntriesResponse) ProtoMessage() {}
+
+func (x *FetchLoggedEntriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchLoggedEntriesResponse.ProtoReflect.Descriptor instead.
+func (*FetchLoggedEntriesResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FetchLoggedEntriesResponse) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_chainlog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_chainlog_v1_peer_proto_rawDesc = "" +
@@ -1282,7 +1487,19 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\vis_manifest\x18\x03 \x01(\bR\n" +
 	"isManifest\"/\n" +
 	"\x19FetchSnapshotFileResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xd8\a\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"X\n" +
+	"\x1bFetchDamagedRegistryRequest\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x02 \x01(\fR\tchainHash\"]\n" +
+	"\x1cFetchDamagedRegistryResponse\x12\x18\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords\x12#\n" +
+	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\"I\n" +
+	"\x19FetchLoggedEntriesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"6\n" +
+	"\x1aFetchLoggedEntriesResponse\x12\x18\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords2\xac\t\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12S\n" +
 	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12S\n" +
@@ -1294,7 +1511,9 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\bListPins\x12\x1c.chainlog.v1.ListPinsRequest\x1a\x1d.chainlog.v1.ListPinsResponse\x12\\\n" +
 	"\x0fListRevocations\x12#.chainlog.v1.ListRevocationsRequest\x1a$.chainlog.v1.ListRevocationsResponse\x12V\n" +
 	"\rListSnapshots\x12!.chainlog.v1.ListSnapshotsRequest\x1a\".chainlog.v1.ListSnapshotsResponse\x12b\n" +
-	"\x11FetchSnapshotFile\x12%.chainlog.v1.FetchSnapshotFileRequest\x1a&.chainlog.v1.FetchSnapshotFileResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
+	"\x11FetchSnapshotFile\x12%.chainlog.v1.FetchSnapshotFileRequest\x1a&.chainlog.v1.FetchSnapshotFileResponse\x12k\n" +
+	"\x14FetchDamagedRegistry\x12(.chainlog.v1.FetchDamagedRegistryRequest\x1a).chainlog.v1.FetchDamagedRegistryResponse\x12e\n" +
+	"\x12FetchLoggedEntries\x12&.chainlog.v1.FetchLoggedEntriesRequest\x1a'.chainlog.v1.FetchLoggedEntriesResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
 var (
 	file_chainlog_v1_peer_proto_rawDescOnce sync.Once
@@ -1308,37 +1527,41 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_chainlog_v1_peer_proto_goTypes = []any{
-	(*FetchRecordsRequest)(nil),       // 0: chainlog.v1.FetchRecordsRequest
-	(*FetchRecordsResponse)(nil),      // 1: chainlog.v1.FetchRecordsResponse
-	(*ProveRecordsRequest)(nil),       // 2: chainlog.v1.ProveRecordsRequest
-	(*ProveRecordsResponse)(nil),      // 3: chainlog.v1.ProveRecordsResponse
-	(*GetChainHashRequest)(nil),       // 4: chainlog.v1.GetChainHashRequest
-	(*GetChainHashResponse)(nil),      // 5: chainlog.v1.GetChainHashResponse
-	(*FetchCheckpointRequest)(nil),    // 6: chainlog.v1.FetchCheckpointRequest
-	(*FetchCheckpointResponse)(nil),   // 7: chainlog.v1.FetchCheckpointResponse
-	(*ConfirmObjectRequest)(nil),      // 8: chainlog.v1.ConfirmObjectRequest
-	(*ConfirmObjectResponse)(nil),     // 9: chainlog.v1.ConfirmObjectResponse
-	(*RecheckObjectRequest)(nil),      // 10: chainlog.v1.RecheckObjectRequest
-	(*RecheckObjectResponse)(nil),     // 11: chainlog.v1.RecheckObjectResponse
-	(*ListReferencesRequest)(nil),     // 12: chainlog.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),    // 13: chainlog.v1.ListReferencesResponse
-	(*ListPinsRequest)(nil),           // 14: chainlog.v1.ListPinsRequest
-	(*ListPinsResponse)(nil),          // 15: chainlog.v1.ListPinsResponse
-	(*ListRevocationsRequest)(nil),    // 16: chainlog.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),   // 17: chainlog.v1.ListRevocationsResponse
-	(*ListSnapshotsRequest)(nil),      // 18: chainlog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 19: chainlog.v1.ListSnapshotsResponse
-	(*FetchSnapshotFileRequest)(nil),  // 20: chainlog.v1.FetchSnapshotFileRequest
-	(*FetchSnapshotFileResponse)(nil), // 21: chainlog.v1.FetchSnapshotFileResponse
-	(*ProvedRecord)(nil),              // 22: chainlog.v1.ProvedRecord
-	(*Pin)(nil),                       // 23: chainlog.v1.Pin
+	(*FetchRecordsRequest)(nil),          // 0: chainlog.v1.FetchRecordsRequest
+	(*FetchRecordsResponse)(nil),         // 1: chainlog.v1.FetchRecordsResponse
+	(*ProveRecordsRequest)(nil),          // 2: chainlog.v1.ProveRecordsRequest
+	(*ProveRecordsResponse)(nil),         // 3: chainlog.v1.ProveRecordsResponse
+	(*GetChainHashRequest)(nil),          // 4: chainlog.v1.GetChainHashRequest
+	(*GetChainHashResponse)(nil),         // 5: chainlog.v1.GetChainHashResponse
+	(*FetchCheckpointRequest)(nil),       // 6: chainlog.v1.FetchCheckpointRequest
+	(*FetchCheckpointResponse)(nil),      // 7: chainlog.v1.FetchCheckpointResponse
+	(*ConfirmObjectRequest)(nil),         // 8: chainlog.v1.ConfirmObjectRequest
+	(*ConfirmObjectResponse)(nil),        // 9: chainlog.v1.ConfirmObjectResponse
+	(*RecheckObjectRequest)(nil),         // 10: chainlog.v1.RecheckObjectRequest
+	(*RecheckObjectResponse)(nil),        // 11: chainlog.v1.RecheckObjectResponse
+	(*ListReferencesRequest)(nil),        // 12: chainlog.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),       // 13: chainlog.v1.ListReferencesResponse
+	(*ListPinsRequest)(nil),              // 14: chainlog.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),             // 15: chainlog.v1.ListPinsResponse
+	(*ListRevocationsRequest)(nil),       // 16: chainlog.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),      // 17: chainlog.v1.ListRevocationsResponse
+	(*ListSnapshotsRequest)(nil),         // 18: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),        // 19: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),     // 20: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil),    // 21: chainlog.v1.FetchSnapshotFileResponse
+	(*FetchDamagedRegistryRequest)(nil),  // 22: chainlog.v1.FetchDamagedRegistryRequest
+	(*FetchDamagedRegistryResponse)(nil), // 23: chainlog.v1.FetchDamagedRegistryResponse
+	(*FetchLoggedEntriesRequest)(nil),    // 24: chainlog.v1.FetchLoggedEntriesRequest
+	(*FetchLoggedEntriesResponse)(nil),   // 25: chainlog.v1.FetchLoggedEntriesResponse
+	(*ProvedRecord)(nil),                 // 26: chainlog.v1.ProvedRecord
+	(*Pin)(nil),                          // 27: chainlog.v1.Pin
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
-	22, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	23, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
-	23, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
+	26, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	27, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
+	27, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
 	16, // 3: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
 	0,  // 4: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
 	2,  // 5: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
@@ -1351,19 +1574,23 @@ var file_chainlog_v1_peer_proto_depIdxs = []int32{
 	16, // 12: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
 	18, // 13: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
 	20, // 14: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
-	1,  // 15: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3,  // 16: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
-	5,  // 17: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
-	7,  // 18: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	9,  // 19: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
-	11, // 20: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
-	13, // 21: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
-	15, // 22: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
-	17, // 23: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
-	19, // 24: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
-	21, // 25: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
-	15, // [15:26] is the sub-list for method output_type
-	4,  // [4:15] is the sub-list for method input_type
+	22, // 15: chainlog.v1.PeerService.FetchDamagedRegistry:input_type -> chainlog.v1.FetchDamagedRegistryRequest
+	24, // 16: chainlog.v1.PeerService.FetchLoggedEntries:input_type -> chainlog.v1.FetchLoggedEntriesRequest
+	1,  // 17: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3,  // 18: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
+	5,  // 19: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
+	7,  // 20: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	9,  // 21: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
+	11, // 22: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
+	13, // 23: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
+	15, // 24: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
+	17, // 25: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
+	19, // 26: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	21, // 27: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	23, // 28: chainlog.v1.PeerService.FetchDamagedRegistry:output_type -> chainlog.v1.FetchDamagedRegistryResponse
+	25, // 29: chainlog.v1.PeerService.FetchLoggedEntries:output_type -> chainlog.v1.FetchLoggedEntriesResponse
+	17, // [17:30] is the sub-list for method output_type
+	4,  // [4:17] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1381,7 +1608,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,6 +86,9 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 		if err != nil {
 			return nil, err
 		}
+		if response.HasDamagedRegistryCopy, err = n.hasDamagedRegistryCopy(); err != nil {
+			return nil, err
+		}
 		for _, name := range stored {
 			response.StoredShards = append(response.StoredShards, string(name))
 		}

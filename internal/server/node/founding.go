@@ -26,7 +26,7 @@ const foundingListingTimeout = 5 * time.Second
 // A replica that hasRecords founds nothing, and so does not wait for the object store.
 func (n *Node) isNewShard(definition registry.ShardDefinition, hasRecords bool) bool {
 	identity := n.env.Log.GetIdentity()
-	// An image that precedes the shards of the genesis is the disk of a node that has never served.
+	// The shards of the genesis precede any confirmation, so they need this claim from a majority.
 	hasFloor := identity.HasConfirmedFoundingFloor() || identity.HasFoundingFloor() && definition.CreatedAt == entry.GenesisPosition
 	isNew := hasFloor && definition.CreatedAt > identity.FoundingFloor && len(definition.ReplicaSets) == 1
 	return isNew && (hasRecords || definition.CreatedAt != entry.GenesisPosition || !n.hasStoredObjects(definition))

@@ -189,6 +189,33 @@ func TestFirstImageDoesNotFoundAShardAgainWithoutAnObjectStore(t *testing.T) {
 	testutil.ExpectFailure(t, "founded again", err)
 }
 
+func TestFirstImageBesideEmptyDisksDoesNotFoundTheCountryAgain(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	testutil.RequireNoError(t, c.writers[testShard].appendEvents(3))
+	// startWithImages starts all nodes on empty disks, of which those of imageNodes are as Bootstrap left them.
+	startWithImages := func(imageNodes ...*testNode) {
+		c.stopNodes(c.nodes...)
+		for _, node := range c.nodes {
+			testutil.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
+			node.config.MarkerDirectory = t.TempDir()
+		}
+		for _, node := range imageNodes {
+			testutil.RequireNoError(t, Bootstrap(node.config))
+		}
+		c.startNodes(c.nodes...)
+	}
+	for _, imageNode := range c.nodes[:2] {
+		startWithImages(imageNode)
+		for _, node := range c.nodes {
+			node.requireNoFounding(t, testShard)
+			node.requireNoFounding(t, "nl/_registry")
+		}
+	}
+	// These are the disks of a first start for which one was replaced.
+	startWithImages(c.nodes[1:]...)
+	c.waitUntilReady()
+}
+
 // listedBucket answers each listing with one object, or not at all if isSilent.
 type listedBucket struct {
 	objectstore.Bucket

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/peer"
 	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
@@ -146,6 +147,7 @@ func computePlacements(version *registrycopy.Version) []replica.Placement {
 	candidates := make([][]replica.NodeID, len(version.Creations))
 	for i, name := range version.Creations {
 		definition, _ := version.GetShard(name)
+		placements[i].IsOfGenesis = definition.CreatedAt == entry.GenesisPosition
 		for _, set := range definition.ReplicaSets {
 			placements[i].Sets = append(placements[i].Sets, replica.ReplicaSet{
 				Number: uint64(set.Index) + 1, Nodes: set.Nodes, StartPosition: set.StartPosition, EndPosition: set.EndPosition, IsRollback: set.IsRollback,
@@ -278,6 +280,10 @@ func (n *Node) runRegistryCopying(ctx context.Context) error {
 				isListingSynced = hosted.SyncHead() == nil
 			}
 			err := n.registry.ExtendFrom(ctx, storage.Copy{Records: hosted.GetStore()}, note)
+			// After a recovery, the records may have a later replica set than the copy, which has chosen the signers of note.
+			if head := hosted.CollectAllSignatures(); entry.GetCode(err) == entry.CodeInvalidHead && head != nil {
+				err = n.registry.ExtendFrom(ctx, storage.Copy{Records: hosted.GetStore()}, head.Encode())
+			}
 			if errors.Is(err, storage.ErrFailed) {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -57,14 +58,20 @@ func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, na
 	if after >= head.Size {
 		return nil
 	}
-	logs, err := n.env.Store.OpenQuarantinedLogs(ctx, directory, shardID)
+	var logs []*storage.QuarantinedLog
+	hasEntries, err := n.env.Store.HasQuarantinedEntries(directory)
+	if hasEntries {
+		err = eraseInBatches(logClient.FindRecords(ctx, name, client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}), func(targets []entry.Target) error {
+			return n.env.Store.EraseQuarantinedEntries(directory, shardID, targets)
+		})
+	} else if err == nil {
+		logs, err = n.env.Store.OpenQuarantinedLogs(ctx, directory, shardID)
+	}
 	for _, log := range logs {
 		if after == 0 {
 			err = errors.Join(err, log.Compact(ctx))
 		}
-		if from := max(after+1, log.Positions.From); from <= head.Size {
-			err = errors.Join(err, applyTombstonesToQuarantine(ctx, logClient, name, log, client.Query{Kind: entry.KindTombstone, From: from, To: head.Size}))
-		}
+		err = errors.Join(err, applyTombstonesToQuarantine(ctx, logClient, name, log, client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}))
 	}
 	if err != nil {
 		return err
@@ -76,19 +83,39 @@ func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, na
 	return nil
 }
 
-// applyTombstonesToQuarantine erases from log what the tombstones of query name, except those that log has itself.
+// eraseInBatches passes the targets of tombstones to erase.
+func eraseInBatches(tombstones iter.Seq2[client.Record, error], erase func([]entry.Target) error) error {
+	var targets []entry.Target
+	for record, err := range tombstones {
+		if err != nil {
+			return err
+		}
+		if targets = append(targets, record.Entry.Tombstone.Targets...); len(targets) >= maxAbandonedTargetCount {
+			if err := erase(targets); err != nil {
+				return err
+			}
+			targets = nil
+		}
+	}
+	if len(targets) == 0 {
+		return nil
+	}
+	return erase(targets)
+}
+
+// applyTombstonesToQuarantine erases from log what the tombstones of query name, except those that its history is known to have.
 // It keeps the events at the positions after the last common one, which are not those that a tombstone names.
 func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, name entry.ShardName, log *storage.QuarantinedLog, query client.Query) (firstErr error) {
+	first := log.Positions.From
 	isCommon := func(record client.Record) (bool, error) {
-		if record.Position > log.Positions.To {
+		if record.Position < first || record.Position > log.Positions.To {
 			return false, nil
 		}
 		chainHash, err := log.GetChainHash(record.Position)
 		return chainHash == record.ChainHash, err
 	}
 	findFirstAbandoned := sync.OnceValue(func() uint64 {
-		first := log.Positions.From
-		return first + uint64(sort.Search(int(min(log.Positions.To, query.To)+1-first), func(index int) bool {
+		return first + uint64(sort.Search(int(max(first, min(log.Positions.To, query.To)+1)-first), func(index int) bool {
 			record, err := logClient.GetRecord(ctx, name, first+uint64(index))
 			var hasRecord bool
 			if err == nil {
@@ -98,22 +125,23 @@ func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, 
 			return !hasRecord
 		}))
 	})
-	var targets []entry.Target
-	eraseTargets := func() error {
-		defer func() { targets = nil }()
-		return log.EraseAbandoned(ctx, slices.DeleteFunc(targets, func(target entry.Target) bool { return target.Position != 0 && target.Position >= findFirstAbandoned() }))
+	// The histories may have forked among the evicted records, unless a local one is common.
+	if query.From < first && findFirstAbandoned() > first {
+		query.From = first
 	}
-	for record, err := range logClient.FindRecords(ctx, name, query) {
-		if err != nil {
-			return err
-		}
-		if hasRecord, err := isCommon(record); hasRecord || err != nil {
-			firstErr = cmp.Or(firstErr, err)
-		} else if targets = append(targets, record.Entry.Tombstone.Targets...); len(targets) >= maxAbandonedTargetCount {
-			err = eraseTargets()
-			firstErr = cmp.Or(firstErr, err)
+	laterTombstones := func(yield func(client.Record, error) bool) {
+		for record, err := range logClient.FindRecords(ctx, name, query) {
+			if hasRecord, compareErr := isCommon(record); err == nil && (hasRecord || compareErr != nil) {
+				firstErr = cmp.Or(firstErr, compareErr)
+			} else if !yield(record, err) {
+				return
+			}
 		}
 	}
-	err := eraseTargets()
+	err := eraseInBatches(laterTombstones, func(targets []entry.Target) error {
+		err := log.EraseAbandoned(ctx, slices.DeleteFunc(targets, func(target entry.Target) bool { return target.Position != 0 && target.Position >= findFirstAbandoned() }))
+		firstErr = cmp.Or(firstErr, err) // Damage in one segment must not stop the later batches.
+		return nil
+	})
 	return cmp.Or(err, firstErr)
 }

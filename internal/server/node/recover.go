@@ -7,9 +7,12 @@ import (
 	"strconv"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -79,6 +82,17 @@ func (n *Node) recoverShard(ctx context.Context, hosted *hostedShard, message *a
 	}
 	_, err = reopened.Recover(ctx, *request, nodeEvidence, plan)
 	return plan, err
+}
+
+// FetchLoggedEntries implements apiconnect.PeerServiceHandler.
+func (s *peerService) FetchLoggedEntries(ctx context.Context, request *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error) {
+	hosted, err := s.findReplica(ctx, request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	page, err := hosted.EncodeLoggedEntries(ctx)
+	page = page[min(request.Msg.Offset, uint64(len(page))):]
+	return newResponse(&api.FetchLoggedEntriesResponse{Records: page[:min(len(page), transport.StatePartBytes)]}, err)
 }
 
 // resolveLostNode also accepts "#NUMBER", by which a refusal names a voter that a restored registry does not list.

@@ -81,6 +81,15 @@ func findShardStatus(status *api.GetStatusResponse, name entry.ShardName) *api.S
 	return nil
 }
 
+func (n *Node) hasRegistryLeader(statuses nodeStatuses) bool {
+	hosted, name := n.findRegistryReplica(), n.registry.GetVersion().GetName()
+	hasLeader := hosted != nil && hosted.GetStatus().Leader != ""
+	for _, status := range statuses {
+		hasLeader = hasLeader || findShardStatus(status, name).GetLeader() != ""
+	}
+	return hasLeader
+}
+
 // checkRegistryCopies fails if a node that does not answer may have a longer copy of the registry than version,
 // which may place the named shard on it. That matters only while the registry has no leader, and if request
 // accepts a loss; otherwise the shard's log is complete or refused.
@@ -89,18 +98,15 @@ func (n *Node) checkRegistryCopies(version *registrycopy.Version, statuses nodeS
 	if !request.AcceptsLossAfterHeads && request.AcceptLossAfter == nil && !slices.ContainsFunc(request.LostNodes, definition.HasReplicaOn) {
 		return nil
 	}
-	hosted := n.findRegistryReplica()
-	hasRegistryLeader := hosted != nil && hosted.GetStatus().Leader != ""
 	var absentNames []string
 	for _, node := range version.ListNodes() {
 		status, isAsked := statuses[node.Number]
-		hasRegistryLeader = hasRegistryLeader || findShardStatus(status, version.GetName()).GetLeader() != ""
 		// The replica judges the absence of the other replicas.
 		if isAsked && status == nil && !definition.HasReplicaOn(node.Number) {
 			absentNames = append(absentNames, node.Name)
 		}
 	}
-	if len(absentNames) == 0 || hasRegistryLeader && !name.IsRegistry() {
+	if len(absentNames) == 0 || n.hasRegistryLeader(statuses) && !name.IsRegistry() {
 		return nil
 	}
 	return entry.Errorf(entry.CodeUnsafeChange, "nodes %[1]s do not answer node %[2]s, and may hold a longer copy of the registry, or a replica that only such a copy lists; "+

@@ -30,6 +30,7 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 		return nil, evidence, err
 	}
 	if evidence.MissingStoreErr = n.checkPeerStores(statuses); !hosted.GetName().IsRegistry() {
+		evidence.MayLackRegistryEntries = !n.hasRegistryLeader(statuses)
 		return request, evidence, nil
 	}
 	version := n.registry.GetVersion()
@@ -51,6 +52,7 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 			addStoredShard(entry.ShardName(name), status.NodeName)
 		}
 	}
+	evidence.DamagedCopies = n.listDamagedRegistryCopies(statuses)
 	evidence.RegistryCopy = &recovery.RegistryCopy{Records: storage.Copy{Records: n.registry.GetStore()}, TrustedSets: append(version.ListSetDigests(), n.config.TrustedReplicaSets...)}
 	if version.Size > 0 {
 		evidence.RegistryCopy.Head, err = proof.ParseHead(version.Note)

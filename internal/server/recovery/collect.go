@@ -51,6 +51,10 @@ type Input struct {
 type NodeEvidence struct {
 	// RegistryCopy is nil unless the shard is a registry.
 	RegistryCopy *RegistryCopy
+	// DamagedCopies are those of the registry, on any node.
+	DamagedCopies []DamagedCopy
+	// MayLackRegistryEntries means that the shard is not a registry, and that its registry has no leader.
+	MayLackRegistryEntries bool
 	// MissingStoreErr, unless nil, names a peer that has an object store which this node lacks.
 	MissingStoreErr error
 	// StoredShards maps each data shard that a node stores to that node's name. It is nil unless the shard is a registry.
@@ -320,6 +324,9 @@ func (c *collector) addExtensions(ctx context.Context, prefix *Prefix) {
 		} else {
 			prefix.Extensions = []Extension{extension}
 		}
+	}
+	if prefix.RegistryErr == nil {
+		c.addDamagedCopies(ctx, prefix)
 	}
 }
 

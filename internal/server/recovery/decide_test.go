@@ -1,10 +1,13 @@
 package recovery
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
@@ -155,5 +158,15 @@ func TestPlanKeepsUnappliedEntriesWithoutReportingThemAsCommitted(t *testing.T) 
 	n.startSalvaged(forkAfter(history, appliedCount, logSize), appliedCount)
 	if plan = testutil.Must(n.planRecovery(acceptLossAfter(8))); plan.CommittedPosition != 8 {
 		t.Fatalf("the plan with salvaged records is committed through position %d, expected 8", plan.CommittedPosition)
+	}
+}
+
+func TestLostEntriesAreThoseThatThePlanLacks(t *testing.T) {
+	t.Parallel()
+	history := appendEventsThrough(logtest.NewLog(t), 6)
+	plan := &Plan{History: newHistory(history.Fork(3).CopyVerifier(), map[uint64]entry.Hash{})}
+	logged := slices.Concat(history.ListRecords(1, 3), history.ListRecords(5, 6), history.ListRecords(5, 5))
+	if actual := plan.EncodeLostEntries(logged); !bytes.Equal(actual, history.EncodePage(5, 6)) {
+		t.Errorf("the page is %q, expected the entries of positions 5 and 6", actual)
 	}
 }

@@ -123,6 +123,8 @@ type Prefix struct {
 	Extensions []Extension
 	// Unusable describes the objects that may hold a continuation which Extensions lacks.
 	Unusable []archive.UnusableObject
+	// UnusableCopies is the same for the damaged copies of the registry.
+	UnusableCopies []archive.UnusableObject
 	// RegistryErr, unless nil, is why the node's longer copy of the registry is not among Extensions.
 	RegistryErr error
 
@@ -148,11 +150,11 @@ type Run struct {
 	records []entry.Record
 }
 
-// Extension is a History that continues a Prefix with the records of objects, or of the node's copy of the registry.
+// Extension is a History that continues a Prefix with the records of objects, or of a node's copy of the registry.
 type Extension struct {
 	History
 	Source string
-	// IsRegistryCopy means that the node follows this history, so that it replaces a contradicting Raft log.
+	// IsRegistryCopy means that a node has followed this history, so that it replaces a contradicting Raft log.
 	IsRegistryCopy bool
 	// UnsignedCount counts the last records, which no signed head covers.
 	UnsignedCount uint64

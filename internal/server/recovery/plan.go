@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -46,6 +47,23 @@ func (p *Plan) KeepsLog() bool { return p.Base == BaseLog && p.Extension == nil 
 
 // GetVerifier returns the state at the end of the plan's History. The caller must not modify it.
 func (p *Plan) GetVerifier() *verifier.Verifier { return p.state }
+
+// EncodeLostEntries returns a page with each signed entry of logged, once, whose sequence number the plan's History has not reached.
+func (p *Plan) EncodeLostEntries(logged []entry.Record) (page []byte) {
+	isAdded := map[string]bool{}
+	for _, record := range logged {
+		decoded, err := entry.Decode(record.Data)
+		if err != nil || decoded.Kind == entry.KindGenesis || decoded.Sequence == 0 || isAdded[string(record.Data)] {
+			continue
+		}
+		stream, hasGrant := p.state.GetStream(decoded.Grant, decoded.Stream)
+		// A grant that a checkpoint has pruned authorizes no later entry.
+		if decoded.Grant > p.Position || hasGrant && decoded.Sequence > stream.LastSequence {
+			page, isAdded[string(record.Data)] = entry.AppendRecord(page, record), true
+		}
+	}
+	return page
+}
 
 // ListSteps describes for an operator what the plan changes.
 func (p *Plan) ListSteps() (steps []string) {

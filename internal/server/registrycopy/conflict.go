@@ -15,6 +15,9 @@ import (
 // have ordered those two recoveries, so the copy can have receipts whose loss no operator accepted.
 const ForkedCopyName entry.ShardName = "zz/registry-copy-forked"
 
+// DamagedCopyName is the name in the quarantine of a copy that did not open. A recovery of the registry reads its intact records.
+const DamagedCopyName entry.ShardName = "zz/registry-copy-damaged"
+
 // conflict is a verified history that contradicts a version and does not replace it.
 type conflict struct {
 	version *Version

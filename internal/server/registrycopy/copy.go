@@ -83,9 +83,9 @@ func getStorageName(name entry.ShardName) entry.ShardName {
 	return "zz/registry-copy"
 }
 
-// IsStorageName reports whether name is that of the stored copy of registryName.
+// IsStorageName reports whether name is that of the stored copy of registryName, or of a damaged one in the quarantine.
 func IsStorageName(name, registryName entry.ShardName) bool {
-	return name == getStorageName(registryName)
+	return name == getStorageName(registryName) || name == DamagedCopyName
 }
 
 // DecodeGenesis verifies a registry's encoded genesis entry and returns the state that it defines.
@@ -102,7 +102,7 @@ func DecodeGenesis(genesis []byte) (*registry.State, error) {
 }
 
 // Open verifies the stored copy of the registry whose genesis defines initial. A damaged copy is
-// deleted, and then read again from other nodes.
+// moved to the quarantine, and then read again from other nodes.
 func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, trustedSets ...entry.Hash) (*Copy, error) {
 	definition, _ := initial.GetShard(initial.GetName())
 	c := &Copy{name: definition.Name, id: definition.ID, logger: logger, trustedSets: trustedSets, superseded: make(chan struct{}), unstoredChanges: wait.NewSignal()}
@@ -114,7 +114,7 @@ func Open(store *storage.Store, initial *registry.State, logger *slog.Logger, tr
 	if storage.IsCorruption(err) || entry.GetCode(err).IsIntegrityFailure() {
 		logger.Warn("the copy of the registry is damaged; reading it again from other nodes", "error", err)
 		// It may be the last copy of its intact records.
-		if err = store.QuarantineShard(getStorageName(c.name), getStorageName(c.name)); err == nil {
+		if err = store.QuarantineShard(getStorageName(c.name), DamagedCopyName); err == nil {
 			err = c.load(store, first)
 		}
 	}

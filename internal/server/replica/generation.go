@@ -157,15 +157,20 @@ func (r *Replica) foundShard() {
 	if r.config.GetSalvagedPosition != nil && r.config.GetSalvagedPosition() > 0 {
 		return
 	}
-	isNew := r.state.isNew
+	newCount := 0
+	if r.state.isNew {
+		newCount++
+	}
 	for _, node := range sets[0].Nodes[1:] {
 		answer := r.reports.answers[node]
 		if answer == nil || answer.hasLog || answer.position > 0 || answer.salvagedPosition > 0 {
 			return
 		}
-		isNew = isNew || answer.isNew
+		if answer.isNew {
+			newCount++
+		}
 	}
-	if isNew {
+	if newCount >= computeMajority(len(sets[0].Nodes)) || newCount > 0 && !r.config.Placement.IsOfGenesis {
 		r.startGeneration()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 
@@ -300,6 +301,23 @@ func (c *HeadCollector) publishSize(size uint64) *proof.Head {
 		}
 	}
 	return nil
+}
+
+// CollectAllSignatures returns the last published head with the signature of every known node that has sent one, or nil.
+func (c *HeadCollector) CollectAllSignatures() *proof.Head {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, isApplied := findHead(c.heads[c.config.Node], c.publishedSize)
+	if !isApplied {
+		return nil
+	}
+	head := &proof.Head{Origin: c.config.Origin, Size: c.publishedSize, Root: c.heads[c.config.Node][index].root}
+	for _, node := range slices.Sorted(maps.Keys(c.keys)) {
+		if signature, isValid := c.findSignature(node, head); isValid {
+			head.Signatures = append(head.Signatures, proof.NewSignature(head.Origin, c.keys[node], signature))
+		}
+	}
+	return head
 }
 
 func (c *HeadCollector) findSignature(node NodeID, head *proof.Head) (signature [64]byte, isValid bool) {

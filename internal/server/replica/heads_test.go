@@ -178,3 +178,14 @@ func TestHeadsFollowAReplicaThatLagsByMoreThanMaxSignedHeads(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectAllSignaturesAddsThoseThatFollowTheMajority(t *testing.T) {
+	g := newHeadGroup(t)
+	if head := g.collectors[1].CollectAllSignatures(); head != nil {
+		t.Fatalf("a collector without a published head returned %+v", head)
+	}
+	g.applyHead(5, 1, 1, 2, 3)
+	if head := g.collectors[1].CollectAllSignatures(); len(g.published[1].Signatures) != 2 || head.Size != 5 || len(head.Signatures) != 3 {
+		t.Fatalf("the published head is %+v and the full one %+v, expected 2 and 3 signatures", g.published[1], head)
+	}
+}

@@ -36,6 +36,9 @@ type Placement struct {
 	Sets []ReplicaSet
 	// PreferredLeader asks for the leadership whenever it is healthy. 0 means no preference.
 	PreferredLeader NodeID
+	// IsOfGenesis means that the registry's genesis has created the shard. Config.IsNew may then come from an old disk
+	// image, so founding it needs that from a majority.
+	IsOfGenesis bool
 }
 
 // getTargetSet returns the newest open set.

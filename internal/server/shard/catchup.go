@@ -123,6 +123,10 @@ func (s *Runner) listCatchUpSources(snapshot replica.Snapshot) []entry.Node {
 		return 2
 	}
 	nodes := s.ListLivePeers()
+	// After a recovery of the registry, only the records to be fetched may show that its leader is a replica.
+	if leader, isListed := s.env.GetRegistry().GetNode(snapshot.Source); isListed && s.name.IsRegistry() && !slices.Contains(nodes, leader) {
+		nodes = append(nodes, leader)
+	}
 	slices.SortStableFunc(nodes, func(a, b entry.Node) int { return getRank(a) - getRank(b) })
 	return nodes
 }

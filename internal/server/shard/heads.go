@@ -68,6 +68,9 @@ func (s *Runner) GetHead() (uint64, []byte) {
 	return s.heads.size, s.heads.note
 }
 
+// CollectAllSignatures is [replica.HeadCollector.CollectAllSignatures].
+func (s *Runner) CollectAllSignatures() *proof.Head { return s.heads.collector.CollectAllSignatures() }
+
 // signHead signs the tree whose records the store now holds.
 func (s *Runner) signHead(size uint64, root entry.Hash) {
 	s.heads.mutex.Lock()

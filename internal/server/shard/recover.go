@@ -31,6 +31,11 @@ func (s *Runner) Recover(ctx context.Context, request replica.RecoveryRequest, n
 		if err != nil {
 			return nil, err
 		}
+		if begun == nil {
+			if err := s.quarantineLostEntries(ctx, plan, request); err != nil {
+				return nil, err
+			}
+		}
 		err = recovery.Apply(ctx, plan, s.store, recoveryTarget{s, request.Review})
 		if errors.Is(err, recovery.ErrNeedsSalvage) {
 			s.salvagingRecovery.Store(&ctx)

@@ -21,33 +21,46 @@ type QuarantinedLog struct {
 // OpenQuarantinedLogs returns the logs in a directory of ListQuarantinedShards, or none if it holds another shard than shardID.
 // They are valid until ctx ends.
 func (s *Store) OpenQuarantinedLogs(ctx context.Context, directory string, shardID entry.Hash) (logs []*QuarantinedLog, _ error) {
-	isolated := &Store{options: s.options, files: &failingFileStore{FileStore: s.options.Files}, maintenanceLimiter: s.maintenanceLimiter}
-	// A concurrent copy of a segment that is being rewritten could get the rows of the other version.
-	isolated.options.EraseMethod = EraseInPlace
-	shard := &ShardStore{store: isolated, id: shardID, directory: QuarantineDirectory + "/" + directory}
-	state, err := readShardState(isolated.files, shard.directory)
+	shard := s.newQuarantinedShard(directory, shardID)
+	state, err := readShardState(shard.store.files, shard.directory)
 	if err != nil || state.ShardID != shardID {
 		return nil, err
 	}
 	shard.state.Store(&state)
 	for _, id := range state.listKeptIDs() {
-		positions, _, err := shard.findLocalRange(id)
+		log, err := shard.findQuarantinedLog(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		if positions.From == 0 || positions.From > positions.To {
+		if log == nil {
 			continue
-		}
-		log := &recordLog{
-			logFiles: newLogFiles(isolated.files, shard.directory, shardID, &logState{ID: id, SegmentHeight: s.options.SegmentHeight, Base: positions.From - 1}),
-			store:    isolated, lifetime: ctx, position: positions.To, writtenPosition: positions.To,
 		}
 		if err := cmp.Or(log.replayJournal(), log.removeRewriteFiles()); err != nil {
 			return nil, err
 		}
-		logs = append(logs, &QuarantinedLog{positions, shard, log, cmp.Or(state.findLog(id), &logState{}).CompactedPosition})
+		logs = append(logs, &QuarantinedLog{Range{log.base + 1, log.position}, shard, log, cmp.Or(state.findLog(id), &logState{}).CompactedPosition})
 	}
 	return logs, nil
+}
+
+// newQuarantinedShard returns a shard without a state, whose failures do not reach s.
+func (s *Store) newQuarantinedShard(directory string, shardID entry.Hash) *ShardStore {
+	isolated := &Store{options: s.options, files: &failingFileStore{FileStore: s.options.Files}, maintenanceLimiter: s.maintenanceLimiter}
+	// A concurrent copy of a segment that is being rewritten could get the rows of the other version.
+	isolated.options.EraseMethod = EraseInPlace
+	return &ShardStore{store: isolated, id: shardID, directory: QuarantineDirectory + "/" + directory}
+}
+
+// findQuarantinedLog returns the log with id as far as its files reach, or nil if they have no record.
+func (s *ShardStore) findQuarantinedLog(ctx context.Context, id uint64) (*recordLog, error) {
+	positions, _, err := s.findLocalRange(id)
+	if err != nil || positions.From == 0 || positions.From > positions.To {
+		return nil, err
+	}
+	return &recordLog{
+		logFiles: newLogFiles(s.store.files, s.directory, s.id, &logState{ID: id, SegmentHeight: s.store.options.SegmentHeight, Base: positions.From - 1}),
+		store:    s.store, lifetime: ctx, position: positions.To, writtenPosition: positions.To,
+	}, nil
 }
 
 // GetChainHash returns the stored chain hash of one of Positions.

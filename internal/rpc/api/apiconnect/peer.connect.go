@@ -65,6 +65,12 @@ const (
 	// PeerServiceFetchSnapshotFileProcedure is the fully-qualified name of the PeerService's
 	// FetchSnapshotFile RPC.
 	PeerServiceFetchSnapshotFileProcedure = "/chainlog.v1.PeerService/FetchSnapshotFile"
+	// PeerServiceFetchDamagedRegistryProcedure is the fully-qualified name of the PeerService's
+	// FetchDamagedRegistry RPC.
+	PeerServiceFetchDamagedRegistryProcedure = "/chainlog.v1.PeerService/FetchDamagedRegistry"
+	// PeerServiceFetchLoggedEntriesProcedure is the fully-qualified name of the PeerService's
+	// FetchLoggedEntries RPC.
+	PeerServiceFetchLoggedEntriesProcedure = "/chainlog.v1.PeerService/FetchLoggedEntries"
 )
 
 // PeerServiceClient is a client for the chainlog.v1.PeerService service.
@@ -91,6 +97,10 @@ type PeerServiceClient interface {
 	ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error)
 	// FetchSnapshotFile returns a manifest or a chunk, even from a replica that has been replaced.
 	FetchSnapshotFile(context.Context, *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error)
+	// FetchDamagedRegistry returns the records with which a damaged copy of the registry, in the node's quarantine, continues a history.
+	FetchDamagedRegistry(context.Context, *connect.Request[api.FetchDamagedRegistryRequest]) (*connect.Response[api.FetchDamagedRegistryResponse], error)
+	// FetchLoggedEntries returns the entries of a replica's write-ahead log that it has not applied, also those after a gap.
+	FetchLoggedEntries(context.Context, *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error)
 }
 
 // NewPeerServiceClient constructs a client for the chainlog.v1.PeerService service. By default, it
@@ -170,22 +180,36 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("FetchSnapshotFile")),
 			connect.WithClientOptions(opts...),
 		),
+		fetchDamagedRegistry: connect.NewClient[api.FetchDamagedRegistryRequest, api.FetchDamagedRegistryResponse](
+			httpClient,
+			baseURL+PeerServiceFetchDamagedRegistryProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FetchDamagedRegistry")),
+			connect.WithClientOptions(opts...),
+		),
+		fetchLoggedEntries: connect.NewClient[api.FetchLoggedEntriesRequest, api.FetchLoggedEntriesResponse](
+			httpClient,
+			baseURL+PeerServiceFetchLoggedEntriesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FetchLoggedEntries")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	fetchRecords      *connect.Client[api.FetchRecordsRequest, api.FetchRecordsResponse]
-	proveRecords      *connect.Client[api.ProveRecordsRequest, api.ProveRecordsResponse]
-	getChainHash      *connect.Client[api.GetChainHashRequest, api.GetChainHashResponse]
-	fetchCheckpoint   *connect.Client[api.FetchCheckpointRequest, api.FetchCheckpointResponse]
-	confirmObject     *connect.Client[api.ConfirmObjectRequest, api.ConfirmObjectResponse]
-	recheckObject     *connect.Client[api.RecheckObjectRequest, api.RecheckObjectResponse]
-	listReferences    *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
-	listPins          *connect.Client[api.ListPinsRequest, api.ListPinsResponse]
-	listRevocations   *connect.Client[api.ListRevocationsRequest, api.ListRevocationsResponse]
-	listSnapshots     *connect.Client[api.ListSnapshotsRequest, api.ListSnapshotsResponse]
-	fetchSnapshotFile *connect.Client[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse]
+	fetchRecords         *connect.Client[api.FetchRecordsRequest, api.FetchRecordsResponse]
+	proveRecords         *connect.Client[api.ProveRecordsRequest, api.ProveRecordsResponse]
+	getChainHash         *connect.Client[api.GetChainHashRequest, api.GetChainHashResponse]
+	fetchCheckpoint      *connect.Client[api.FetchCheckpointRequest, api.FetchCheckpointResponse]
+	confirmObject        *connect.Client[api.ConfirmObjectRequest, api.ConfirmObjectResponse]
+	recheckObject        *connect.Client[api.RecheckObjectRequest, api.RecheckObjectResponse]
+	listReferences       *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
+	listPins             *connect.Client[api.ListPinsRequest, api.ListPinsResponse]
+	listRevocations      *connect.Client[api.ListRevocationsRequest, api.ListRevocationsResponse]
+	listSnapshots        *connect.Client[api.ListSnapshotsRequest, api.ListSnapshotsResponse]
+	fetchSnapshotFile    *connect.Client[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse]
+	fetchDamagedRegistry *connect.Client[api.FetchDamagedRegistryRequest, api.FetchDamagedRegistryResponse]
+	fetchLoggedEntries   *connect.Client[api.FetchLoggedEntriesRequest, api.FetchLoggedEntriesResponse]
 }
 
 // FetchRecords calls chainlog.v1.PeerService.FetchRecords.
@@ -243,6 +267,16 @@ func (c *peerServiceClient) FetchSnapshotFile(ctx context.Context, req *connect.
 	return c.fetchSnapshotFile.CallUnary(ctx, req)
 }
 
+// FetchDamagedRegistry calls chainlog.v1.PeerService.FetchDamagedRegistry.
+func (c *peerServiceClient) FetchDamagedRegistry(ctx context.Context, req *connect.Request[api.FetchDamagedRegistryRequest]) (*connect.Response[api.FetchDamagedRegistryResponse], error) {
+	return c.fetchDamagedRegistry.CallUnary(ctx, req)
+}
+
+// FetchLoggedEntries calls chainlog.v1.PeerService.FetchLoggedEntries.
+func (c *peerServiceClient) FetchLoggedEntries(ctx context.Context, req *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error) {
+	return c.fetchLoggedEntries.CallUnary(ctx, req)
+}
+
 // PeerServiceHandler is an implementation of the chainlog.v1.PeerService service.
 type PeerServiceHandler interface {
 	// FetchRecords returns consecutive stored records, at least one.
@@ -267,6 +301,10 @@ type PeerServiceHandler interface {
 	ListSnapshots(context.Context, *connect.Request[api.ListSnapshotsRequest]) (*connect.Response[api.ListSnapshotsResponse], error)
 	// FetchSnapshotFile returns a manifest or a chunk, even from a replica that has been replaced.
 	FetchSnapshotFile(context.Context, *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error)
+	// FetchDamagedRegistry returns the records with which a damaged copy of the registry, in the node's quarantine, continues a history.
+	FetchDamagedRegistry(context.Context, *connect.Request[api.FetchDamagedRegistryRequest]) (*connect.Response[api.FetchDamagedRegistryResponse], error)
+	// FetchLoggedEntries returns the entries of a replica's write-ahead log that it has not applied, also those after a gap.
+	FetchLoggedEntries(context.Context, *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -342,6 +380,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("FetchSnapshotFile")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceFetchDamagedRegistryHandler := connect.NewUnaryHandler(
+		PeerServiceFetchDamagedRegistryProcedure,
+		svc.FetchDamagedRegistry,
+		connect.WithSchema(peerServiceMethods.ByName("FetchDamagedRegistry")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFetchLoggedEntriesHandler := connect.NewUnaryHandler(
+		PeerServiceFetchLoggedEntriesProcedure,
+		svc.FetchLoggedEntries,
+		connect.WithSchema(peerServiceMethods.ByName("FetchLoggedEntries")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/chainlog.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceFetchRecordsProcedure:
@@ -366,6 +416,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListSnapshotsHandler.ServeHTTP(w, r)
 		case PeerServiceFetchSnapshotFileProcedure:
 			peerServiceFetchSnapshotFileHandler.ServeHTTP(w, r)
+		case PeerServiceFetchDamagedRegistryProcedure:
+			peerServiceFetchDamagedRegistryHandler.ServeHTTP(w, r)
+		case PeerServiceFetchLoggedEntriesProcedure:
+			peerServiceFetchLoggedEntriesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -417,4 +471,12 @@ func (UnimplementedPeerServiceHandler) ListSnapshots(context.Context, *connect.R
 
 func (UnimplementedPeerServiceHandler) FetchSnapshotFile(context.Context, *connect.Request[api.FetchSnapshotFileRequest]) (*connect.Response[api.FetchSnapshotFileResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchSnapshotFile is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FetchDamagedRegistry(context.Context, *connect.Request[api.FetchDamagedRegistryRequest]) (*connect.Response[api.FetchDamagedRegistryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchDamagedRegistry is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FetchLoggedEntries(context.Context, *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchLoggedEntries is not implemented"))
 }
