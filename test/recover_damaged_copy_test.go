@@ -143,7 +143,9 @@ func TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged(t *testing.T) {
 func TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead(t *testing.T) {
 	t.Parallel()
 	_, survivor, runRecovery := loseAllButAMovedRegistry(t, 2)
-	countGenerations := func() int { return bytes.Count(testutil.Must(os.ReadFile(survivor.LogFile)), []byte("starting a generation")) }
+	countGenerations := func() int {
+		return bytes.Count(testutil.Must(os.ReadFile(survivor.LogFile)), []byte("starting a generation"))
+	}
 	earlierCount := countGenerations()
 	var err error
 	harness.WaitUntil(t, "recover succeeds, or fails after it has resumed the registry", func() bool {

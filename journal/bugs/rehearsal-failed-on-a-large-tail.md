@@ -10,4 +10,7 @@
 
 **Tests.** `TestTailWithoutItsPagesIsReadAfterItsChunksAreReplaced` and `TestRestoreReadsTheSegmentThatHasReplacedATailTooLargeForMemory`. Both drop the pages, in place of storing 128 MiB.
 
-**Cost.** A listing after such a failed read. If the owner has meanwhile erased an event there, the replacement's stub cites a tombstone after the tail, and the restore must be repeated.
+If the owner has meanwhile erased an event there, the replacement's stub cites a tombstone after the tail. The restore then empties that shard on each disk, and starts again with the longer history, up to eight times
+(`TestRestoreReadsALargeTailWhoseEventIsErasedMeanwhile`).
+
+**Cost.** A listing after such a failed read, and a further read of the shard after such an erasure.

@@ -61,19 +61,32 @@ func (d *EmptyDisk) listCreatedPaths() []string {
 	return []string{filepath.Join(d.config.DataDirectory, storageDirectory), filepath.Join(d.config.DataDirectory, walDirectory)}
 }
 
-// RestoreShard makes what fill stores a restored replica. fill returns the verifier at the end of those records.
-// Calls for different shards may overlap.
-func (d *EmptyDisk) RestoreShard(definition registry.ShardDefinition, fill func(*storage.ShardStore) (*verifier.Verifier, error)) error {
-	target, err := d.store.OpenShard(definition.Name, definition.ID)
+// EmptyReplica is one shard of an EmptyDisk. Calls for different shards may overlap.
+type EmptyReplica struct {
+	store      *storage.Store
+	definition registry.ShardDefinition
+}
+
+// GetReplica returns the disk's replica of a shard.
+func (d *EmptyDisk) GetReplica(definition registry.ShardDefinition) EmptyReplica {
+	return EmptyReplica{d.store, definition}
+}
+
+// Fill makes what install stores a restored replica. install returns the verifier at the end of those records.
+func (r EmptyReplica) Fill(install func(*storage.ShardStore) (*verifier.Verifier, error)) error {
+	target, err := r.store.OpenShard(r.definition.Name, r.definition.ID)
 	if err != nil {
 		return err
 	}
-	state, err := fill(target)
+	state, err := install(target)
 	if err == nil && state.GetPosition() > 0 {
 		err = shard.FinishRestore(target, state)
 	}
 	return errors.Join(err, target.Close())
 }
+
+// Clear undoes Fill.
+func (r EmptyReplica) Clear() error { return r.store.RemoveShard(r.definition.Name) }
 
 // RestoreRegistry gives the node its copy of the registry, and its replica if it has one.
 func (d *EmptyDisk) RestoreRegistry(ctx context.Context, history *batch.RegistryHistory) error {
@@ -90,7 +103,7 @@ func (d *EmptyDisk) RestoreRegistry(ctx context.Context, history *batch.Registry
 	if err != nil || !definition.HasReplicaOn(self.Number) {
 		return err
 	}
-	return d.RestoreShard(definition, func(target *storage.ShardStore) (_ *verifier.Verifier, err error) {
+	return d.GetReplica(definition).Fill(func(target *storage.ShardStore) (_ *verifier.Verifier, err error) {
 		for i := 0; i < len(history.Batches) && err == nil; i++ {
 			err = target.Append(history.Batches[i])
 		}

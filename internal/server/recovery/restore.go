@@ -93,3 +93,36 @@ func (h *StoredHistory) Install(ctx context.Context, target *storage.ShardStore)
 	}
 	return state, nil
 }
+
+// EmptyReplica is a shard's directory on a stopped node.
+type EmptyReplica interface {
+	// Fill keeps the records that install stores, which end at its result.
+	Fill(install func(*storage.ShardStore) (*verifier.Verifier, error)) error
+	// Clear undoes Fill.
+	Clear() error
+}
+
+// InstallOnAll gives each of replicas the same result of find. A running owner may meanwhile erase an event of a tail that
+// is too large for memory, whose stub then cites a later tombstone. It then starts again with the longer history.
+func InstallOnAll(ctx context.Context, replicas []EmptyReplica, find func(empty *storage.ShardStore) (*StoredHistory, error)) (history *StoredHistory, err error) {
+	for attempt := 1; ; attempt++ {
+		for i := 0; i < len(replicas) && err == nil; i++ {
+			err = replicas[i].Fill(func(target *storage.ShardStore) (_ *verifier.Verifier, err error) {
+				if i == 0 {
+					if history, err = find(target); err != nil {
+						return nil, err
+					}
+				}
+				return history.Install(ctx, target)
+			})
+		}
+		if entry.GetCode(err) != entry.CodeInvalidStub || attempt == maxReadAttemptCount {
+			return history, err
+		}
+		for _, cleared := range replicas {
+			if err = cleared.Clear(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}

@@ -208,7 +208,9 @@ func (c *collector) findLaterMove(ctx context.Context) error {
 	location := archive.Location{Bucket: c.Store.GetObjectStore(), Shard: definition.Name, ShardID: definition.ID}
 	var stored storedHistories
 	// The shard's own objects show a store that fails.
-	_ = stored.addUntilStable(ctx, location, func(found *storedHistories) error { return found.readRegistryHistories(ctx, location, c.Registry.ListSetDigests()) })
+	_ = stored.addUntilStable(ctx, location, func(found *storedHistories) error {
+		return found.readRegistryHistories(ctx, location, c.Registry.ListSetDigests())
+	})
 	if len(stored.Histories) > 0 {
 		stored.readOwner(ctx, location.Bucket, c.Registry, definition.Name)
 	}

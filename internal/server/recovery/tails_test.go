@@ -21,6 +21,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // archivingNode is a sole replica that uploads its segments and its tail.
@@ -299,21 +300,50 @@ func TestRestoreReadsTheSegmentThatHasReplacedATailTooLargeForMemory(t *testing.
 	}
 }
 
+// emptyReplica implements EmptyReplica.
+type emptyReplica struct{ *testNode }
+
+func (r emptyReplica) Fill(install func(*storage.ShardStore) (*verifier.Verifier, error)) error {
+	_, err := install(r.shard)
+	return err
+}
+
+func (r emptyReplica) Clear() (err error) {
+	if err = r.store.RemoveShard(r.history.Name); err == nil {
+		r.shard, err = r.store.OpenShard(r.history.Name, r.history.ID)
+	}
+	return err
+}
+
 func TestRestoreReadsALargeTailWhoseEventIsErasedMeanwhile(t *testing.T) {
 	t.Parallel()
 	history := newArchivedHistory(t)
 	history.Admin.AppendEvent("scan", "erased meanwhile", "content")
-	bucket := archiveHistory(t, uploadHistories(t), history)
-	n := startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket))
-	stored := testutil.Must(FindStoredHistory(t.Context(), history.Country.GetRegistry(), history.Name, n.shard, nil))
-	stored.tail.readPage = func(context.Context, uint64, uint64, func(batch.Page) error) error { return fs.ErrNotExist }
-	history.Admin.EraseKey("erased meanwhile")
-	uploaded := uploadHistories(t, appendEventsThrough(history, archivedPosition+segmentLength))
-	for _, object := range testutil.Must(uploaded.List(t.Context(), "shards/")) {
-		testutil.RequireNoError(t, bucket.PutMarker(t.Context(), object.Name, testutil.Must(uploaded.ReadRange(t.Context(), object.Name, 0, object.Size))))
+	bucket := uploadHistories(t)
+	owner := startArchivingNode(t, history, bucket)
+	uploadAll := func() {
+		owner.storeThrough(history.GetPosition())
+		testutil.RequireNoError(t, owner.uploader.UploadThrough(t.Context(), history.GetPosition()))
 	}
-	_, err := stored.Install(t.Context(), n.shard)
-	testutil.ExpectFailure(t, "has no tombstone that covers it", err)
+	uploadAll()
+	nodes := []*testNode{startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket)), startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket))}
+	findCount := 0
+	_, err := InstallOnAll(t.Context(), []EmptyReplica{emptyReplica{nodes[0]}, emptyReplica{nodes[1]}}, func(empty *storage.ShardStore) (*StoredHistory, error) {
+		stored, err := FindStoredHistory(t.Context(), history.Country.GetRegistry(), history.Name, empty, nil)
+		if findCount++; findCount == 1 {
+			stored.tail.readPage = func(context.Context, uint64, uint64, func(batch.Page) error) error { return fs.ErrNotExist }
+			history.Admin.EraseKey("erased meanwhile")
+			appendEventsThrough(history, archivedPosition+segmentLength+1)
+			uploadAll()
+		}
+		return stored, err
+	})
+	testutil.RequireNoError(t, err)
+	for _, n := range nodes {
+		if findCount != 2 || n.shard.GetPosition() != history.GetPosition() {
+			t.Errorf("the restore ends at position %d after %d searches, expected %d after 2", n.shard.GetPosition(), findCount, history.GetPosition())
+		}
+	}
 }
 
 func TestRestoreIgnoresAnEarlierStartThatALostSegmentFollows(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/proof"
-	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // shardConcurrency hides the latency of a remote store.
@@ -153,19 +152,15 @@ func (s *source) fillDisks(ctx context.Context, configs []node.Config, getTarget
 // restoreShard gives each of disks the same history of result.Shard, and completes result.
 func (s *source) restoreShard(ctx context.Context, result *Result, disks []*node.EmptyDisk) error {
 	definition, _ := s.getState().GetShard(result.Shard)
-	var history *recovery.StoredHistory
+	var replicas []recovery.EmptyReplica
 	for _, disk := range disks {
-		err := disk.RestoreShard(definition, func(target *storage.ShardStore) (_ *verifier.Verifier, err error) {
-			if history == nil {
-				if history, err = recovery.FindStoredHistory(ctx, s.getState(), result.Shard, target, s.AcceptedPositions[result.Shard]); err != nil {
-					return nil, err
-				}
-			}
-			return history.Install(ctx, target)
-		})
-		if err != nil {
-			return fmt.Errorf("restore %s: %w", result.Shard, err)
-		}
+		replicas = append(replicas, disk.GetReplica(definition))
+	}
+	history, err := recovery.InstallOnAll(ctx, replicas, func(empty *storage.ShardStore) (*recovery.StoredHistory, error) {
+		return recovery.FindStoredHistory(ctx, s.getState(), result.Shard, empty, s.AcceptedPositions[result.Shard])
+	})
+	if err != nil {
+		return fmt.Errorf("restore %s: %w", result.Shard, err)
 	}
 	result.Position, result.ChainHash = history.Position, history.ChainHash
 	if head, isFound := history.FindHead(); isFound {
