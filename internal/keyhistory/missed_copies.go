@@ -41,11 +41,18 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 		key := revocation.PublicKey
 		byKey[key] = append(byKey[key], revocation)
 	}
-	originals, bySubject := make([]Original, 0, len(sourceHistory)), map[string][]*Grant{}
-	for _, grant := range sourceHistory {
-		originals, bySubject[grant.Subject] = append(originals, Original{Grant: grant, shard: sourceState.GetShardName()}), append(bySubject[grant.Subject], grant)
-	}
 	destination, source := timeline{state, h}, timeline{sourceState, sourceHistory}
+	// The creator's keys are no issuer keys.
+	hasRevokedKey := func(ancestor *Grant) bool {
+		return ancestor != sourceHistory[entry.GenesisPosition] && slices.ContainsFunc(ancestor.keys, func(key entry.PublicKey) bool { return byKey[key] != nil })
+	}
+	var originals []Original
+	bySubject := map[string][]*Grant{}
+	for _, grant := range sourceHistory {
+		if bySubject[grant.Subject] = append(bySubject[grant.Subject], grant); slices.ContainsFunc(source.listAncestors(grant), hasRevokedKey) {
+			originals = append(originals, Original{Grant: grant, shard: sourceState.GetShardName()})
+		}
+	}
 	recorded, missed := state.GetRevocations(), MissedCopies{}
 	for grant, matches := range h.matchCopies(state, originals) {
 		copied := h[grant.Position]
