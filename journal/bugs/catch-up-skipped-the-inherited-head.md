@@ -8,6 +8,16 @@
 
 **Fix.** `CatchUp.CheckSkipped` applies the check to those records too. `TestCatchUpChecksTheRecordsThatItSkips` shows it. It costs nothing measurable: a port has one such head for each import.
 
-**Still open.** The records before a peer's checkpoint are not read until the backfill, and only the leader has stated the root. In any shard, it can so supply a state with invented grants.
-Fetching the import's start would not help, since the leader could put a true start before an invented checkpoint. A fix must require a head that a majority has signed at or after the checkpoint, or another replica's confirmation.
-That can cost a vote while the object store is down, and has not been tried. `TestCatchUpRefusesAnInventedCheckpoint` is the expected failure.
+**An invented checkpoint.** The records before a peer's checkpoint are not read until the backfill, and only the leader had stated the root. In any shard, it could so supply a state with invented grants.
+Before it skips, a replica now asks the others for their majority-signed heads. If one besides the leader has any, a head must include the checkpoint's record; otherwise the replica replays everything.
+`TestCatchUpRefusesAnInventedCheckpoint` and `TestCatchUpSkipsToACheckpointThatAnySignedHeadIncludes` show it.
+
+| Option | Why not |
+|---|---|
+| Always require a signed head | The sole survivor of a recovery may have none until a new replica signs, and may lack the records to replay. Nodes of earlier releases send none. |
+| Another replica confirms the target | One that lags, as on a full disk, could confirm nothing, and ignoring it would let the leader invent a checkpoint just beyond it. |
+
+**Cost.** The new peer call `FetchHead` and one proof for each skip, and 2 s if the leader or all other replicas are silent. After a recovery whose survivor has no head, a peer with an old disk makes a new replica replay the whole history, which can need the object store.
+
+**No fix for the rest.** If no replica but the faulty leader sends a head, all that the lagging one receives is what an honest survivor of a recovery sends. That takes a majority of faulty, silent, empty or earlier replicas.
+`TestCatchUpRefusesAnInventedCheckpointOfItsOnlyPeer` is the expected failure.

@@ -479,6 +479,95 @@ func (x *FetchCheckpointResponse) GetPosition() uint64 {
 	return 0
 }
 
+type FetchHeadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchHeadRequest) Reset() {
+	*x = FetchHeadRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchHeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchHeadRequest) ProtoMessage() {}
+
+func (x *FetchHeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchHeadRequest.ProtoReflect.Descriptor instead.
+func (*FetchHeadRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FetchHeadRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type FetchHeadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the replica has none.
+	Head          []byte `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchHeadResponse) Reset() {
+	*x = FetchHeadResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchHeadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchHeadResponse) ProtoMessage() {}
+
+func (x *FetchHeadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchHeadResponse.ProtoReflect.Descriptor instead.
+func (*FetchHeadResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FetchHeadResponse) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 type ConfirmObjectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -489,7 +578,7 @@ type ConfirmObjectRequest struct {
 
 func (x *ConfirmObjectRequest) Reset() {
 	*x = ConfirmObjectRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +590,7 @@ func (x *ConfirmObjectRequest) String() string {
 func (*ConfirmObjectRequest) ProtoMessage() {}
 
 func (x *ConfirmObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[8]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +603,7 @@ func (x *ConfirmObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmObjectRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmObjectRequest) GetShard() string {
@@ -540,7 +629,7 @@ type ConfirmObjectResponse struct {
 
 func (x *ConfirmObjectResponse) Reset() {
 	*x = ConfirmObjectResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +641,7 @@ func (x *ConfirmObjectResponse) String() string {
 func (*ConfirmObjectResponse) ProtoMessage() {}
 
 func (x *ConfirmObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[9]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +654,7 @@ func (x *ConfirmObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmObjectResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmObjectResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmObjectResponse) GetIsConfirmed() bool {
@@ -585,7 +674,7 @@ type RecheckObjectRequest struct {
 
 func (x *RecheckObjectRequest) Reset() {
 	*x = RecheckObjectRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +686,7 @@ func (x *RecheckObjectRequest) String() string {
 func (*RecheckObjectRequest) ProtoMessage() {}
 
 func (x *RecheckObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[10]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +699,7 @@ func (x *RecheckObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckObjectRequest.ProtoReflect.Descriptor instead.
 func (*RecheckObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecheckObjectRequest) GetShard() string {
@@ -635,7 +724,7 @@ type RecheckObjectResponse struct {
 
 func (x *RecheckObjectResponse) Reset() {
 	*x = RecheckObjectResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +736,7 @@ func (x *RecheckObjectResponse) String() string {
 func (*RecheckObjectResponse) ProtoMessage() {}
 
 func (x *RecheckObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[11]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +749,7 @@ func (x *RecheckObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckObjectResponse.ProtoReflect.Descriptor instead.
 func (*RecheckObjectResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 type ListReferencesRequest struct {
@@ -673,7 +762,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +774,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[12]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +787,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReferencesRequest) GetShard() string {
@@ -728,7 +817,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +829,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[13]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +842,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -789,7 +878,7 @@ type ListPinsRequest struct {
 
 func (x *ListPinsRequest) Reset() {
 	*x = ListPinsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +890,7 @@ func (x *ListPinsRequest) String() string {
 func (*ListPinsRequest) ProtoMessage() {}
 
 func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[14]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +903,7 @@ func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinsRequest.ProtoReflect.Descriptor instead.
 func (*ListPinsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListPinsRequest) GetShard() string {
@@ -848,7 +937,7 @@ type ListPinsResponse struct {
 
 func (x *ListPinsResponse) Reset() {
 	*x = ListPinsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +949,7 @@ func (x *ListPinsResponse) String() string {
 func (*ListPinsResponse) ProtoMessage() {}
 
 func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[15]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +962,7 @@ func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinsResponse.ProtoReflect.Descriptor instead.
 func (*ListPinsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPinsResponse) GetPins() []*Pin {
@@ -886,15 +975,17 @@ func (x *ListPinsResponse) GetPins() []*Pin {
 type ListRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both are 0, or from the previous response.
-	PoolId        uint64 `protobuf:"fixed64,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PoolId uint64 `protobuf:"fixed64,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Asks for later_fingerprints. So does the ID of another pool.
+	NeedsFingerprints bool `protobuf:"varint,3,opt,name=needs_fingerprints,json=needsFingerprints,proto3" json:"needs_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +997,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[16]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1010,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRevocationsRequest) GetPoolId() uint64 {
@@ -936,6 +1027,13 @@ func (x *ListRevocationsRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *ListRevocationsRequest) GetNeedsFingerprints() bool {
+	if x != nil {
+		return x.NeedsFingerprints
+	}
+	return false
+}
+
 type ListRevocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed revoke_key entries.
@@ -945,14 +1043,16 @@ type ListRevocationsResponse struct {
 	// For each of entries, the concatenated subject paths of its signer in a shard that saved it.
 	SignerPaths [][]byte `protobuf:"bytes,3,rep,name=signer_paths,json=signerPaths,proto3" json:"signer_paths,omitempty"`
 	// How many revocations the node has. If that exceeds the offset of next, next returns further entries at once.
-	PoolSize      uint64 `protobuf:"varint,4,opt,name=pool_size,json=poolSize,proto3" json:"pool_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PoolSize uint64 `protobuf:"varint,4,opt,name=pool_size,json=poolSize,proto3" json:"pool_size,omitempty"`
+	// The first 8 bytes, big-endian, of the SHA-256 of each entry after next; of the last 1,048,576 if there are more.
+	LaterFingerprints []uint64 `protobuf:"fixed64,5,rep,packed,name=later_fingerprints,json=laterFingerprints,proto3" json:"later_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1064,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[17]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1077,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRevocationsResponse) GetEntries() [][]byte {
@@ -1008,6 +1108,13 @@ func (x *ListRevocationsResponse) GetPoolSize() uint64 {
 	return 0
 }
 
+func (x *ListRevocationsResponse) GetLaterFingerprints() []uint64 {
+	if x != nil {
+		return x.LaterFingerprints
+	}
+	return nil
+}
+
 type ListSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1017,7 +1124,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1136,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1149,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSnapshotsRequest) GetShard() string {
@@ -1062,7 +1169,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1181,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1194,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSnapshotsResponse) GetManifestHashes() [][]byte {
@@ -1109,7 +1216,7 @@ type FetchSnapshotFileRequest struct {
 
 func (x *FetchSnapshotFileRequest) Reset() {
 	*x = FetchSnapshotFileRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1228,7 @@ func (x *FetchSnapshotFileRequest) String() string {
 func (*FetchSnapshotFileRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1241,7 @@ func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchSnapshotFileRequest) GetShard() string {
@@ -1167,7 +1274,7 @@ type FetchSnapshotFileResponse struct {
 
 func (x *FetchSnapshotFileResponse) Reset() {
 	*x = FetchSnapshotFileResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1286,7 @@ func (x *FetchSnapshotFileResponse) String() string {
 func (*FetchSnapshotFileResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1299,7 @@ func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchSnapshotFileResponse) GetData() []byte {
@@ -1213,7 +1320,7 @@ type FetchDamagedRegistryRequest struct {
 
 func (x *FetchDamagedRegistryRequest) Reset() {
 	*x = FetchDamagedRegistryRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1332,7 @@ func (x *FetchDamagedRegistryRequest) String() string {
 func (*FetchDamagedRegistryRequest) ProtoMessage() {}
 
 func (x *FetchDamagedRegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1345,7 @@ func (x *FetchDamagedRegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchDamagedRegistryRequest.ProtoReflect.Descriptor instead.
 func (*FetchDamagedRegistryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchDamagedRegistryRequest) GetPosition() uint64 {
@@ -1267,7 +1374,7 @@ type FetchDamagedRegistryResponse struct {
 
 func (x *FetchDamagedRegistryResponse) Reset() {
 	*x = FetchDamagedRegistryResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1386,7 @@ func (x *FetchDamagedRegistryResponse) String() string {
 func (*FetchDamagedRegistryResponse) ProtoMessage() {}
 
 func (x *FetchDamagedRegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1399,7 @@ func (x *FetchDamagedRegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchDamagedRegistryResponse.ProtoReflect.Descriptor instead.
 func (*FetchDamagedRegistryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchDamagedRegistryResponse) GetRecords() []byte {
@@ -1320,7 +1427,7 @@ type FetchLoggedEntriesRequest struct {
 
 func (x *FetchLoggedEntriesRequest) Reset() {
 	*x = FetchLoggedEntriesRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1439,7 @@ func (x *FetchLoggedEntriesRequest) String() string {
 func (*FetchLoggedEntriesRequest) ProtoMessage() {}
 
 func (x *FetchLoggedEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1452,7 @@ func (x *FetchLoggedEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchLoggedEntriesRequest.ProtoReflect.Descriptor instead.
 func (*FetchLoggedEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FetchLoggedEntriesRequest) GetShard() string {
@@ -1372,7 +1479,7 @@ type FetchLoggedEntriesResponse struct {
 
 func (x *FetchLoggedEntriesResponse) Reset() {
 	*x = FetchLoggedEntriesResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1491,7 @@ func (x *FetchLoggedEntriesResponse) String() string {
 func (*FetchLoggedEntriesResponse) ProtoMessage() {}
 
 func (x *FetchLoggedEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1504,7 @@ func (x *FetchLoggedEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchLoggedEntriesResponse.ProtoReflect.Descriptor instead.
 func (*FetchLoggedEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchLoggedEntriesResponse) GetRecords() []byte {
@@ -1443,7 +1550,11 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x1f\n" +
 	"\vstate_bytes\x18\x02 \x01(\x04R\n" +
 	"stateBytes\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"J\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"(\n" +
+	"\x10FetchHeadRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"'\n" +
+	"\x11FetchHeadResponse\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\fR\x04head\"J\n" +
 	"\x14ConfirmObjectRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\":\n" +
@@ -1468,15 +1579,17 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12$\n" +
 	"\x04pins\x18\x03 \x03(\v2\x10.chainlog.v1.PinR\x04pinsJ\x04\b\x04\x10\x05R\fmin_position\"8\n" +
 	"\x10ListPinsResponse\x12$\n" +
-	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"I\n" +
+	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"x\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xac\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12-\n" +
+	"\x12needs_fingerprints\x18\x03 \x01(\bR\x11needsFingerprints\"\xdb\x01\n" +
 	"\x17ListRevocationsResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x127\n" +
 	"\x04next\x18\x02 \x01(\v2#.chainlog.v1.ListRevocationsRequestR\x04next\x12!\n" +
 	"\fsigner_paths\x18\x03 \x03(\fR\vsignerPaths\x12\x1b\n" +
-	"\tpool_size\x18\x04 \x01(\x04R\bpoolSize\",\n" +
+	"\tpool_size\x18\x04 \x01(\x04R\bpoolSize\x12-\n" +
+	"\x12later_fingerprints\x18\x05 \x03(\x06R\x11laterFingerprints\",\n" +
 	"\x14ListSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\"@\n" +
 	"\x15ListSnapshotsResponse\x12'\n" +
@@ -1499,12 +1612,13 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"6\n" +
 	"\x1aFetchLoggedEntriesResponse\x12\x18\n" +
-	"\arecords\x18\x01 \x01(\fR\arecords2\xac\t\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords2\xf8\t\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12S\n" +
 	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12S\n" +
 	"\fGetChainHash\x12 .chainlog.v1.GetChainHashRequest\x1a!.chainlog.v1.GetChainHashResponse\x12\\\n" +
-	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponse\x12V\n" +
+	"\x0fFetchCheckpoint\x12#.chainlog.v1.FetchCheckpointRequest\x1a$.chainlog.v1.FetchCheckpointResponse\x12J\n" +
+	"\tFetchHead\x12\x1d.chainlog.v1.FetchHeadRequest\x1a\x1e.chainlog.v1.FetchHeadResponse\x12V\n" +
 	"\rConfirmObject\x12!.chainlog.v1.ConfirmObjectRequest\x1a\".chainlog.v1.ConfirmObjectResponse\x12V\n" +
 	"\rRecheckObject\x12!.chainlog.v1.RecheckObjectRequest\x1a\".chainlog.v1.RecheckObjectResponse\x12Y\n" +
 	"\x0eListReferences\x12\".chainlog.v1.ListReferencesRequest\x1a#.chainlog.v1.ListReferencesResponse\x12G\n" +
@@ -1527,7 +1641,7 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*FetchRecordsRequest)(nil),          // 0: chainlog.v1.FetchRecordsRequest
 	(*FetchRecordsResponse)(nil),         // 1: chainlog.v1.FetchRecordsResponse
@@ -1537,60 +1651,64 @@ var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*GetChainHashResponse)(nil),         // 5: chainlog.v1.GetChainHashResponse
 	(*FetchCheckpointRequest)(nil),       // 6: chainlog.v1.FetchCheckpointRequest
 	(*FetchCheckpointResponse)(nil),      // 7: chainlog.v1.FetchCheckpointResponse
-	(*ConfirmObjectRequest)(nil),         // 8: chainlog.v1.ConfirmObjectRequest
-	(*ConfirmObjectResponse)(nil),        // 9: chainlog.v1.ConfirmObjectResponse
-	(*RecheckObjectRequest)(nil),         // 10: chainlog.v1.RecheckObjectRequest
-	(*RecheckObjectResponse)(nil),        // 11: chainlog.v1.RecheckObjectResponse
-	(*ListReferencesRequest)(nil),        // 12: chainlog.v1.ListReferencesRequest
-	(*ListReferencesResponse)(nil),       // 13: chainlog.v1.ListReferencesResponse
-	(*ListPinsRequest)(nil),              // 14: chainlog.v1.ListPinsRequest
-	(*ListPinsResponse)(nil),             // 15: chainlog.v1.ListPinsResponse
-	(*ListRevocationsRequest)(nil),       // 16: chainlog.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),      // 17: chainlog.v1.ListRevocationsResponse
-	(*ListSnapshotsRequest)(nil),         // 18: chainlog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),        // 19: chainlog.v1.ListSnapshotsResponse
-	(*FetchSnapshotFileRequest)(nil),     // 20: chainlog.v1.FetchSnapshotFileRequest
-	(*FetchSnapshotFileResponse)(nil),    // 21: chainlog.v1.FetchSnapshotFileResponse
-	(*FetchDamagedRegistryRequest)(nil),  // 22: chainlog.v1.FetchDamagedRegistryRequest
-	(*FetchDamagedRegistryResponse)(nil), // 23: chainlog.v1.FetchDamagedRegistryResponse
-	(*FetchLoggedEntriesRequest)(nil),    // 24: chainlog.v1.FetchLoggedEntriesRequest
-	(*FetchLoggedEntriesResponse)(nil),   // 25: chainlog.v1.FetchLoggedEntriesResponse
-	(*ProvedRecord)(nil),                 // 26: chainlog.v1.ProvedRecord
-	(*Pin)(nil),                          // 27: chainlog.v1.Pin
+	(*FetchHeadRequest)(nil),             // 8: chainlog.v1.FetchHeadRequest
+	(*FetchHeadResponse)(nil),            // 9: chainlog.v1.FetchHeadResponse
+	(*ConfirmObjectRequest)(nil),         // 10: chainlog.v1.ConfirmObjectRequest
+	(*ConfirmObjectResponse)(nil),        // 11: chainlog.v1.ConfirmObjectResponse
+	(*RecheckObjectRequest)(nil),         // 12: chainlog.v1.RecheckObjectRequest
+	(*RecheckObjectResponse)(nil),        // 13: chainlog.v1.RecheckObjectResponse
+	(*ListReferencesRequest)(nil),        // 14: chainlog.v1.ListReferencesRequest
+	(*ListReferencesResponse)(nil),       // 15: chainlog.v1.ListReferencesResponse
+	(*ListPinsRequest)(nil),              // 16: chainlog.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),             // 17: chainlog.v1.ListPinsResponse
+	(*ListRevocationsRequest)(nil),       // 18: chainlog.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),      // 19: chainlog.v1.ListRevocationsResponse
+	(*ListSnapshotsRequest)(nil),         // 20: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),        // 21: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),     // 22: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil),    // 23: chainlog.v1.FetchSnapshotFileResponse
+	(*FetchDamagedRegistryRequest)(nil),  // 24: chainlog.v1.FetchDamagedRegistryRequest
+	(*FetchDamagedRegistryResponse)(nil), // 25: chainlog.v1.FetchDamagedRegistryResponse
+	(*FetchLoggedEntriesRequest)(nil),    // 26: chainlog.v1.FetchLoggedEntriesRequest
+	(*FetchLoggedEntriesResponse)(nil),   // 27: chainlog.v1.FetchLoggedEntriesResponse
+	(*ProvedRecord)(nil),                 // 28: chainlog.v1.ProvedRecord
+	(*Pin)(nil),                          // 29: chainlog.v1.Pin
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
-	26, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	27, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
-	27, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
-	16, // 3: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
+	28, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	29, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
+	29, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
+	18, // 3: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
 	0,  // 4: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
 	2,  // 5: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
 	4,  // 6: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
 	6,  // 7: chainlog.v1.PeerService.FetchCheckpoint:input_type -> chainlog.v1.FetchCheckpointRequest
-	8,  // 8: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
-	10, // 9: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
-	12, // 10: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
-	14, // 11: chainlog.v1.PeerService.ListPins:input_type -> chainlog.v1.ListPinsRequest
-	16, // 12: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
-	18, // 13: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
-	20, // 14: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
-	22, // 15: chainlog.v1.PeerService.FetchDamagedRegistry:input_type -> chainlog.v1.FetchDamagedRegistryRequest
-	24, // 16: chainlog.v1.PeerService.FetchLoggedEntries:input_type -> chainlog.v1.FetchLoggedEntriesRequest
-	1,  // 17: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3,  // 18: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
-	5,  // 19: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
-	7,  // 20: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	9,  // 21: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
-	11, // 22: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
-	13, // 23: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
-	15, // 24: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
-	17, // 25: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
-	19, // 26: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
-	21, // 27: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
-	23, // 28: chainlog.v1.PeerService.FetchDamagedRegistry:output_type -> chainlog.v1.FetchDamagedRegistryResponse
-	25, // 29: chainlog.v1.PeerService.FetchLoggedEntries:output_type -> chainlog.v1.FetchLoggedEntriesResponse
-	17, // [17:30] is the sub-list for method output_type
-	4,  // [4:17] is the sub-list for method input_type
+	8,  // 8: chainlog.v1.PeerService.FetchHead:input_type -> chainlog.v1.FetchHeadRequest
+	10, // 9: chainlog.v1.PeerService.ConfirmObject:input_type -> chainlog.v1.ConfirmObjectRequest
+	12, // 10: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
+	14, // 11: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
+	16, // 12: chainlog.v1.PeerService.ListPins:input_type -> chainlog.v1.ListPinsRequest
+	18, // 13: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
+	20, // 14: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
+	22, // 15: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
+	24, // 16: chainlog.v1.PeerService.FetchDamagedRegistry:input_type -> chainlog.v1.FetchDamagedRegistryRequest
+	26, // 17: chainlog.v1.PeerService.FetchLoggedEntries:input_type -> chainlog.v1.FetchLoggedEntriesRequest
+	1,  // 18: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3,  // 19: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
+	5,  // 20: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
+	7,  // 21: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	9,  // 22: chainlog.v1.PeerService.FetchHead:output_type -> chainlog.v1.FetchHeadResponse
+	11, // 23: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
+	13, // 24: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
+	15, // 25: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
+	17, // 26: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
+	19, // 27: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
+	21, // 28: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	23, // 29: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	25, // 30: chainlog.v1.PeerService.FetchDamagedRegistry:output_type -> chainlog.v1.FetchDamagedRegistryResponse
+	27, // 31: chainlog.v1.PeerService.FetchLoggedEntries:output_type -> chainlog.v1.FetchLoggedEntriesResponse
+	18, // [18:32] is the sub-list for method output_type
+	4,  // [4:18] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1608,7 +1726,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

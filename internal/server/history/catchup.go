@@ -4,6 +4,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ type CatchUp struct {
 	// MinCompletePeers is the number of Peers that must hold the whole history through Target before Run
 	// starts from a checkpoint. Until then it replays, unless the next record is in an object that a majority has confirmed.
 	MinCompletePeers int
+	// FetchSignedHeads, if not nil, returns heads that a majority has signed. Unless there is none, Run starts only from a
+	// checkpoint that one of them includes, because only the leader has stated Target.
+	FetchSignedHeads func(context.Context) []proof.Head
 	// Lookahead may be nil. Passing that of a failed Run saves its work.
 	Lookahead *Lookahead
 	// CheckSkipped, if not nil, can refuse the records that Run verifies and does not pass to StoreBatch.
@@ -133,7 +137,7 @@ func (c CatchUp) newCopies(state *verifier.Verifier) *batch.Copies {
 	return &batch.Copies{ShardID: state.GetShardID(), Head: c.Target, List: list, OnRefusal: batch.LogRefusals(c.Logger)}
 }
 
-// skipRecords verifies from a peer's checkpoint after current to the target. It returns nil if there is none.
+// skipRecords verifies from a peer's checkpoint after current to the target. It returns nil if there is none that it may use.
 func (c CatchUp) skipRecords(ctx context.Context, current *verifier.Verifier) (*verifier.Verifier, error) {
 	// Replaying one record proves that the target continues the replica's own chain.
 	if position := current.GetPosition(); position > 0 && !c.isNextRecordEvicted(ctx, position) {
@@ -141,9 +145,13 @@ func (c CatchUp) skipRecords(ctx context.Context, current *verifier.Verifier) (*
 			return nil, err
 		}
 	}
+	var signedHeads []proof.Head
+	if c.FetchSignedHeads != nil {
+		signedHeads = c.FetchSignedHeads(ctx)
+	}
 	var failures []error
 	for _, peer := range c.Peers {
-		state, err := c.replayFromCheckpoint(ctx, peer, current)
+		state, err := c.replayFromCheckpoint(ctx, peer, current, signedHeads)
 		if err == nil {
 			return state, nil
 		}
@@ -152,8 +160,14 @@ func (c CatchUp) skipRecords(ctx context.Context, current *verifier.Verifier) (*
 	return nil, errors.Join(failures...)
 }
 
-func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *verifier.Verifier) (*verifier.Verifier, error) {
-	encoded, err := peer.FetchCheckpoint(ctx, current.GetPosition()+2, c.Target.Size)
+func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *verifier.Verifier, signedHeads []proof.Head) (*verifier.Verifier, error) {
+	from, to := current.GetPosition()+2, c.Target.Size
+	if len(signedHeads) > 0 {
+		if to = min(to, slices.MaxFunc(signedHeads, func(a, b proof.Head) int { return cmp.Compare(a.Size, b.Size) }).Size); to < from {
+			return nil, nil
+		}
+	}
+	encoded, err := peer.FetchCheckpoint(ctx, from, to)
 	if err != nil || len(encoded) == 0 {
 		return nil, err
 	}
@@ -164,7 +178,20 @@ func (c CatchUp) replayFromCheckpoint(ctx context.Context, peer Peer, current *v
 	if state.GetPosition() <= current.GetPosition() {
 		return nil, entry.Errorf(entry.CodeInvalidState, "received a state at position %d, expected one after position %d", state.GetPosition(), current.GetPosition())
 	}
+	if len(signedHeads) > 0 && !slices.ContainsFunc(signedHeads, func(head proof.Head) bool { return c.hasCheckpoint(ctx, head, state, encoded) }) {
+		c.Logger.Warn("no signed head includes a peer's checkpoint, so the replica replays all records", "peer", peer.String(), "position", state.GetPosition()+1)
+		return nil, ctx.Err()
+	}
 	return state, c.newCopies(current).ReplayFromCheckpoint(ctx, state, c.Target.Size, c.checkSkippedBatch)
+}
+
+// hasCheckpoint reports whether a peer proves that the record of head after state is the checkpoint of its encoding.
+func (c CatchUp) hasCheckpoint(ctx context.Context, head proof.Head, state *verifier.Verifier, encoded []byte) (isIncluded bool) {
+	copies := c.newCopies(state)
+	copies.Head = head
+	return state.GetPosition() < head.Size && copies.VisitEntries(ctx, []uint64{state.GetPosition() + 1}, func(_ int, prepared *verifier.Prepared) {
+		isIncluded = prepared.Entry.Checkpoint != nil && prepared.Entry.Checkpoint.StateHash == entry.ComputeStateHash(encoded)
+	}) == nil && isIncluded
 }
 
 func (c CatchUp) replayRecords(ctx context.Context, state *verifier.Verifier, last uint64) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -266,21 +267,71 @@ func (p falselyEvictedPeer) ReadPage(ctx context.Context, from, to, treeSize uin
 	return p.Peer.ReadPage(ctx, from, to, treeSize)
 }
 
-// A faulty leader is the only peer. It states the target, and claims that the records before its checkpoint are evicted.
+// inventingPeer proves the records of the signed history, and otherwise serves an invented one.
+type inventingPeer struct {
+	evictedPeer
+	signed logtest.Copy
+}
+
+func (p inventingPeer) ProveRecords(ctx context.Context, positions []uint64, treeSize uint64) ([]verifier.ProvedRecord, error) {
+	return p.signed.ProveRecords(ctx, positions, treeSize)
+}
+
+// A faulty leader states the target, and claims that the records before its checkpoint are evicted.
 func TestCatchUpRefusesAnInventedCheckpoint(t *testing.T) {
+	log := newTestLog(t)
+	for _, forkPosition := range []uint64{log.kept, log.checkpoint - 2, log.GetPosition()} {
+		invented := log.Fork(forkPosition)
+		invented.Admin.Stream = 1
+		invented.Admin.Delegate(entry.Grant{Subject: "invented", Permissions: entry.PermissionAppend})
+		checkpoint := invented.AppendCheckpoint()
+		leader := evictedPeer{testPeer{logtest.Copy{Log: invented}, invented.GetVerdict(checkpoint).State}, checkpoint - 1}
+		catchUp := CatchUp{Target: invented.GetHead(), MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
+		catchUp.Peers = []Peer{inventingPeer{leader, logtest.Copy{Log: log.Log}}}
+		catchUp.FetchSignedHeads = func(context.Context) []proof.Head { return []proof.Head{log.GetHead()} }
+		if state, _, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err == nil {
+			t.Errorf("after a fork at position %d the replica took %d grants without their records or a signed head", forkPosition, len(state.ListGrants()))
+		}
+	}
+}
+
+// No other replica has a signed head.
+func TestCatchUpRefusesAnInventedCheckpointOfItsOnlyPeer(t *testing.T) {
 	log := newTestLog(t)
 	invented := log.Fork(log.kept)
 	invented.Admin.Delegate(entry.Grant{Subject: "invented", Permissions: entry.PermissionAppend})
 	checkpoint := invented.AppendCheckpoint()
 	leader := evictedPeer{testPeer{logtest.Copy{Log: invented}, invented.GetVerdict(checkpoint).State}, checkpoint - 1}
-	target := invented.GetHead()
-	target.Signatures = nil
-	catchUp := CatchUp{Target: target, Peers: []Peer{leader}, MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
+	catchUp := CatchUp{Target: invented.GetHead(), Peers: []Peer{leader}, MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
+	catchUp.FetchSignedHeads = func(context.Context) []proof.Head { return nil }
 	var failure error
 	if state, _, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err == nil {
 		failure = fmt.Errorf("the replica took %d grants without their records or a signed head", len(state.ListGrants()))
 	}
 	testutil.ExpectFailure(t, "without their records or a signed head", failure)
+}
+
+func TestCatchUpSkipsToACheckpointThatAnySignedHeadIncludes(t *testing.T) {
+	log := newTestLog(t)
+	abandoned := log.Fork(log.kept)
+	for abandoned.GetPosition() < log.GetPosition() {
+		abandoned.Admin.AppendEvent("scan", "abandoned", "")
+	}
+	for name, test := range map[string]struct {
+		signedHeads []proof.Head
+		hasSkipped  bool
+	}{
+		"no head, as after a recovery": {nil, true},
+		"head at the checkpoint":       {[]proof.Head{log.SignHead(log.checkpoint)}, true},
+		"head of an abandoned history": {[]proof.Head{abandoned.GetHead(), log.GetHead()}, true},
+		"head before the checkpoint":   {[]proof.Head{log.SignHead(log.checkpoint - 1)}, false},
+	} {
+		catchUp := CatchUp{Target: log.GetHead(), Peers: []Peer{log.newHonestPeer()}, MaxReplayedRecords: 10, Logger: discardLogger, StoreBatch: func(batch.Verified) error { return nil }}
+		catchUp.FetchSignedHeads = func(context.Context) []proof.Head { return test.signedHeads }
+		if state, hasSkipped, err := catchUp.Run(t.Context(), verifier.New(log.ID)); err != nil || hasSkipped != test.hasSkipped || state.GetPosition() != log.GetPosition() {
+			t.Errorf("%s: the catch-up returned hasSkipped %t and %v", name, hasSkipped, err)
+		}
+	}
 }
 
 func TestScrubThatEndedInTheFutureIsDue(t *testing.T) {

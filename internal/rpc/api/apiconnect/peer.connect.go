@@ -45,6 +45,8 @@ const (
 	// PeerServiceFetchCheckpointProcedure is the fully-qualified name of the PeerService's
 	// FetchCheckpoint RPC.
 	PeerServiceFetchCheckpointProcedure = "/chainlog.v1.PeerService/FetchCheckpoint"
+	// PeerServiceFetchHeadProcedure is the fully-qualified name of the PeerService's FetchHead RPC.
+	PeerServiceFetchHeadProcedure = "/chainlog.v1.PeerService/FetchHead"
 	// PeerServiceConfirmObjectProcedure is the fully-qualified name of the PeerService's ConfirmObject
 	// RPC.
 	PeerServiceConfirmObjectProcedure = "/chainlog.v1.PeerService/ConfirmObject"
@@ -83,6 +85,8 @@ type PeerServiceClient interface {
 	GetChainHash(context.Context, *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error)
 	// FetchCheckpoint returns the verifier state before the last checkpoint entry in a range.
 	FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error)
+	// FetchHead returns the replica's latest majority-signed head, even while it serves no reader.
+	FetchHead(context.Context, *connect.Request[api.FetchHeadRequest]) (*connect.Response[api.FetchHeadResponse], error)
 	// ConfirmObject tells whether the replica has verified an object of its store and uses it.
 	ConfirmObject(context.Context, *connect.Request[api.ConfirmObjectRequest]) (*connect.Response[api.ConfirmObjectResponse], error)
 	// RecheckObject makes a replica that still has a segment read its object again, and replace it if it is lost.
@@ -136,6 +140,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceFetchCheckpointProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("FetchCheckpoint")),
+			connect.WithClientOptions(opts...),
+		),
+		fetchHead: connect.NewClient[api.FetchHeadRequest, api.FetchHeadResponse](
+			httpClient,
+			baseURL+PeerServiceFetchHeadProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FetchHead")),
 			connect.WithClientOptions(opts...),
 		),
 		confirmObject: connect.NewClient[api.ConfirmObjectRequest, api.ConfirmObjectResponse](
@@ -201,6 +211,7 @@ type peerServiceClient struct {
 	proveRecords         *connect.Client[api.ProveRecordsRequest, api.ProveRecordsResponse]
 	getChainHash         *connect.Client[api.GetChainHashRequest, api.GetChainHashResponse]
 	fetchCheckpoint      *connect.Client[api.FetchCheckpointRequest, api.FetchCheckpointResponse]
+	fetchHead            *connect.Client[api.FetchHeadRequest, api.FetchHeadResponse]
 	confirmObject        *connect.Client[api.ConfirmObjectRequest, api.ConfirmObjectResponse]
 	recheckObject        *connect.Client[api.RecheckObjectRequest, api.RecheckObjectResponse]
 	listReferences       *connect.Client[api.ListReferencesRequest, api.ListReferencesResponse]
@@ -230,6 +241,11 @@ func (c *peerServiceClient) GetChainHash(ctx context.Context, req *connect.Reque
 // FetchCheckpoint calls chainlog.v1.PeerService.FetchCheckpoint.
 func (c *peerServiceClient) FetchCheckpoint(ctx context.Context, req *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error) {
 	return c.fetchCheckpoint.CallUnary(ctx, req)
+}
+
+// FetchHead calls chainlog.v1.PeerService.FetchHead.
+func (c *peerServiceClient) FetchHead(ctx context.Context, req *connect.Request[api.FetchHeadRequest]) (*connect.Response[api.FetchHeadResponse], error) {
+	return c.fetchHead.CallUnary(ctx, req)
 }
 
 // ConfirmObject calls chainlog.v1.PeerService.ConfirmObject.
@@ -287,6 +303,8 @@ type PeerServiceHandler interface {
 	GetChainHash(context.Context, *connect.Request[api.GetChainHashRequest]) (*connect.Response[api.GetChainHashResponse], error)
 	// FetchCheckpoint returns the verifier state before the last checkpoint entry in a range.
 	FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error)
+	// FetchHead returns the replica's latest majority-signed head, even while it serves no reader.
+	FetchHead(context.Context, *connect.Request[api.FetchHeadRequest]) (*connect.Response[api.FetchHeadResponse], error)
 	// ConfirmObject tells whether the replica has verified an object of its store and uses it.
 	ConfirmObject(context.Context, *connect.Request[api.ConfirmObjectRequest]) (*connect.Response[api.ConfirmObjectResponse], error)
 	// RecheckObject makes a replica that still has a segment read its object again, and replace it if it is lost.
@@ -336,6 +354,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceFetchCheckpointProcedure,
 		svc.FetchCheckpoint,
 		connect.WithSchema(peerServiceMethods.ByName("FetchCheckpoint")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFetchHeadHandler := connect.NewUnaryHandler(
+		PeerServiceFetchHeadProcedure,
+		svc.FetchHead,
+		connect.WithSchema(peerServiceMethods.ByName("FetchHead")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceConfirmObjectHandler := connect.NewUnaryHandler(
@@ -402,6 +426,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceGetChainHashHandler.ServeHTTP(w, r)
 		case PeerServiceFetchCheckpointProcedure:
 			peerServiceFetchCheckpointHandler.ServeHTTP(w, r)
+		case PeerServiceFetchHeadProcedure:
+			peerServiceFetchHeadHandler.ServeHTTP(w, r)
 		case PeerServiceConfirmObjectProcedure:
 			peerServiceConfirmObjectHandler.ServeHTTP(w, r)
 		case PeerServiceRecheckObjectProcedure:
@@ -443,6 +469,10 @@ func (UnimplementedPeerServiceHandler) GetChainHash(context.Context, *connect.Re
 
 func (UnimplementedPeerServiceHandler) FetchCheckpoint(context.Context, *connect.Request[api.FetchCheckpointRequest]) (*connect.Response[api.FetchCheckpointResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchCheckpoint is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FetchHead(context.Context, *connect.Request[api.FetchHeadRequest]) (*connect.Response[api.FetchHeadResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchHead is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ConfirmObject(context.Context, *connect.Request[api.ConfirmObjectRequest]) (*connect.Response[api.ConfirmObjectResponse], error) {

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+)
+
+// FetchHead implements apiconnect.PeerServiceHandler.
+func (s *peerService) FetchHead(ctx context.Context, request *connect.Request[api.FetchHeadRequest]) (*connect.Response[api.FetchHeadResponse], error) {
+	hosted, err := s.findReplica(ctx, request.Msg.Shard)
+	if err != nil {
+		return nil, err
+	}
+	_, note := hosted.GetHead()
+	return newResponse(&api.FetchHeadResponse{Head: note}, nil)
+}
