@@ -12,5 +12,9 @@
 
 **Cost.** A faulty peer that misstates the size of its pool can cause `not_ready` for 30 s in each hour.
 
-**Still open.** The limit trades two faults, since a node cannot tell a slow peer from one that misstates its size: `TestPeerThatMisstatesItsPoolSizeStopsNoShard` and `TestEntriesWaitForASlowPeerBeyondTheLimitOfBacklogs`.
-`TestEntriesWaitForTheSecondPageOfASmallerPool` shows the page of known revocations. Waiting for that page's successors would bring back the slow node's outage. A fix needs a peer to send only what the other lacks, which was not attempted.
+**A page of known revocations.** Such a page from a pool that was not larger began no backlog, although a later page had unknown ones. The first page now lists an 8-byte fingerprint of each later revocation,
+and the node has a backlog until it has those from any peer. `TestEntriesWaitForTheSecondPageOfASmallerPool` shows it. It adds two fields to `ListRevocations`, and about 4% to one transfer of a pool. A peer of an earlier release lists none.
+
+**No fix for the rest.** The limit trades two faults. Until a revocation arrives, a slow peer that has it sends the same bytes as a faulty peer that only claims it, and fingerprints are claims too.
+Any wait for the first is an outage by the second, and any bound on that outage admits entries before the first has finished. Counting only pages with new revocations does not help, since any key can sign one.
+`TestPeerThatMisstatesItsPoolSizeStopsNoShard` and `TestEntriesWaitForASlowPeerBeyondTheLimitOfBacklogs` are the expected failures.

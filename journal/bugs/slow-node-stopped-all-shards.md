@@ -11,4 +11,4 @@ That holds for every page, so it also covers a node that resumes from a pause. O
 
 **Tests.** `TestPeerWithOnlyKnownRevocationsCausesNoBacklog`, `TestLaterPageBeginsABacklogThatAnyPeerCanEnd`, `TestSmallerPoolWithUnknownRevocationsCausesABacklog`, `TestBacklogsOfOnePeerHaveATotalLimit`.
 
-**Cost.** A running node that falls more than one page behind a bulk revocation takes no entry until it has caught up. A page of known revocations from a smaller pool begins no backlog, although a later page may have unknown ones.
+**Cost.** A running node that falls more than one page behind a bulk revocation takes no entry until it has caught up.

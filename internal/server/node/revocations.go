@@ -124,7 +124,7 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 		if next = (&api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}); response.GetPoolSize() > next.Offset {
 			answered = nil
 		} else {
-			answered = refresh
+			answered, next.NeedsFingerprints = refresh, true
 			refresher.RecordResult(refresh, number, true)
 		}
 	}

@@ -1,6 +1,7 @@
 package revocations
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 type Follower struct {
 	pool    *Pool
 	hasPage bool
+	// lackedFingerprints are those of the peer's later pages that the pool lacks. The pool's mutex guards it.
+	lackedFingerprints map[uint64]bool
 	// remainingDuration is what maxBacklogDuration had left at startTime, when the last backlog began.
 	remainingDuration time.Duration
 	startTime         time.Time
@@ -38,6 +41,9 @@ func (f *Follower) AddPage(page *api.ListRevocationsResponse) {
 	hasMore := page.GetPoolSize() > page.GetNext().GetOffset()
 	// A peer of the previous release sends no pool size.
 	peerSize := max(page.GetPoolSize(), page.GetNext().GetOffset())
+	if !hasMore || len(page.GetLaterFingerprints()) > 0 {
+		f.setLaterFingerprints(page.GetLaterFingerprints())
+	}
 	if hasMore || !f.hasPage {
 		f.beginBacklog(peerSize)
 	}
@@ -46,12 +52,39 @@ func (f *Follower) AddPage(page *api.ListRevocationsResponse) {
 	case hasMore && uint64(f.pool.size.Load()) < peerSize: // The backlog continues.
 	case hasMore && hasGrown: // The pools differ, so the larger one may still lack the next page.
 		f.beginBacklog(math.MaxUint64)
+	case hasMore && f.lacksLaterRevocation(): // The backlog continues until any peer has sent those.
 	default:
 		f.EndBacklog()
 	}
 }
 
-// beginBacklog gives the pool a backlog until it has expectedSize revocations from any source, or until EndBacklog.
+func (f *Follower) setLaterFingerprints(fingerprints []uint64) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	f.lackedFingerprints = map[uint64]bool{}
+	for _, fingerprint := range fingerprints {
+		if !f.pool.hasFingerprint[fingerprint] {
+			f.lackedFingerprints[fingerprint] = true
+		}
+	}
+}
+
+func (f *Follower) lacksLaterRevocation() bool {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	return len(f.lackedFingerprints) > 0
+}
+
+// addFingerprint records that of a new revocation. It requires the mutex.
+func (p *Pool) addFingerprint(fingerprint uint64) {
+	p.hasFingerprint[fingerprint] = true
+	for follower := range p.expectedSizes {
+		delete(follower.lackedFingerprints, fingerprint)
+	}
+	p.updateExpectedSize()
+}
+
+// beginBacklog gives the pool a backlog until it has expectedSize revocations and lackedFingerprints from any source, or until EndBacklog.
 func (f *Follower) beginBacklog(expectedSize uint64) {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
@@ -62,6 +95,9 @@ func (f *Follower) beginBacklog(expectedSize uint64) {
 		f.startTime, f.timer = time.Now(), time.AfterFunc(f.remainingDuration, f.clearExpectedSize)
 	}
 	if time.Since(f.startTime) < f.remainingDuration {
+		if _, hasBacklog := f.pool.expectedSizes[f]; !hasBacklog {
+			maps.DeleteFunc(f.lackedFingerprints, func(fingerprint uint64, _ bool) bool { return f.pool.hasFingerprint[fingerprint] })
+		}
 		f.pool.expectedSizes[f] = expectedSize
 		f.pool.updateExpectedSize()
 	}
@@ -86,7 +122,10 @@ func (f *Follower) clearExpectedSize() {
 // updateExpectedSize requires the mutex.
 func (p *Pool) updateExpectedSize() {
 	var greatest uint64
-	for _, size := range p.expectedSizes {
+	for follower, size := range p.expectedSizes {
+		if len(follower.lackedFingerprints) > 0 {
+			size = math.MaxUint64
+		}
 		greatest = max(greatest, size)
 	}
 	p.expectedSize.Store(greatest)

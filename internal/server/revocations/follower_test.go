@@ -133,9 +133,29 @@ func (f *backlogFixture) checkEntriesWait() error {
 
 func TestEntriesWaitForTheSecondPageOfASmallerPool(t *testing.T) {
 	f := newBacklogFixture(t)
-	addEntries(f.pool, f.encodings[0], f.encodings[2], f.encodings[3])
-	NewFollower(f.pool).AddPage(f.buildPage(0, 1, 2))
-	testutil.ExpectFailure(t, "the shard takes entries", f.checkEntriesWait())
+	peer := NewPool(f.pool.RegistryID)
+	for index := range maxBatchSize + 1 {
+		data := f.log.Admin.SignRevocation(logtest.NewSigner(fmt.Sprint("known ", index)).GetPublicKey()).Encode()
+		addEntries(peer, data)
+		addEntries(f.pool, data)
+	}
+	addEntries(f.pool, f.encodings[1:]...)
+	requireBacklog := func(expected bool) {
+		t.Helper()
+		if f.pool.hasBacklog() != expected {
+			t.Fatalf("hasBacklog is %t, expected %t", !expected, expected)
+		}
+	}
+	NewFollower(f.pool).AddPage(peer.ListPage(t.Context(), &api.ListRevocationsRequest{}))
+	requireBacklog(false)
+
+	addEntries(peer, f.encodings[0])
+	NewFollower(f.pool).AddPage(peer.ListPage(t.Context(), &api.ListRevocationsRequest{PoolId: peer.id, NeedsFingerprints: true}))
+	NewFollower(f.pool).AddPage(peer.ListPage(t.Context(), &api.ListRevocationsRequest{}))
+	testutil.RequireNoError(t, f.checkEntriesWait())
+	// Any source of the lacked revocation ends both backlogs.
+	addEntries(f.pool, f.encodings[0])
+	requireBacklog(false)
 }
 
 func TestEntriesWaitForASlowPeerBeyondTheLimitOfBacklogs(t *testing.T) {

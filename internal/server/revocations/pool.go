@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ const (
 	chargedPoolBytes = maxPoolBytes / 4 * 3
 	// maxBatchSize bounds the revocations of one response or submission.
 	maxBatchSize = 1024
+	// maxFingerprintCount bounds those of one response. It exceeds the number of revocations in maxPoolBytes.
+	maxFingerprintCount = 1 << 20
 )
 
 // Pool holds the country-wide revocations that a node has seen in its replicas or received from other nodes.
@@ -54,7 +57,9 @@ type Pool struct {
 	revocations []*pooledRevocation
 	byKey       map[entry.PublicKey][]*verifier.Revocation
 	isKnown     map[entry.Hash]bool
-	byteCount   int
+	// hasFingerprint has that of each of revocations.
+	hasFingerprint map[uint64]bool
+	byteCount      int
 	// expectedSizes has an element for each Follower with a backlog.
 	expectedSizes map[*Follower]uint64
 }
@@ -63,11 +68,16 @@ type Pool struct {
 type pooledRevocation struct {
 	verifier.Revocation
 	prepared *verifier.Prepared
+	// fingerprint is the start of the SHA-256 of Data.
+	fingerprint uint64
 }
 
 // NewPool returns the empty pool of the country with registryID.
 func NewPool(registryID entry.Hash) *Pool {
-	return &Pool{RegistryID: registryID, id: rand.Uint64(), isKnown: map[entry.Hash]bool{}, byKey: map[entry.PublicKey][]*verifier.Revocation{}, expectedSizes: map[*Follower]uint64{}}
+	return &Pool{
+		RegistryID: registryID, id: rand.Uint64(), isKnown: map[entry.Hash]bool{}, byKey: map[entry.PublicKey][]*verifier.Revocation{},
+		hasFingerprint: map[uint64]bool{}, expectedSizes: map[*Follower]uint64{},
+	}
 }
 
 // AddRecorded adds the result of Tracker.TakeRecorded.
@@ -125,13 +135,15 @@ func (p *Pool) addEntry(data, encodedPaths []byte, isLocal bool) (isAdded bool) 
 		}
 		return false
 	}
-	added := &pooledRevocation{verifier.Revocation{RevokeKey: *fields, Digest: prepared.Digest, Data: prepared.Data}, prepared}
+	dataHash := sha256.Sum256(data)
+	added := &pooledRevocation{verifier.Revocation{RevokeKey: *fields, Digest: prepared.Digest, Data: prepared.Data}, prepared, binary.BigEndian.Uint64(dataHash[:])}
 	for path := range slices.Chunk(encodedPaths, len(entry.Hash{})) {
 		added.SignerPaths = append(added.SignerPaths, entry.Hash(path))
 	}
 	p.revocations, p.byKey[fields.PublicKey] = append(p.revocations, added), append(p.byKey[fields.PublicKey], &added.Revocation)
-	p.isKnown[hash], p.isKnown[sha256.Sum256(data)], p.byteCount = true, true, p.byteCount+len(data)+len(encodedPaths)
+	p.isKnown[hash], p.isKnown[dataHash], p.byteCount = true, true, p.byteCount+len(data)+len(encodedPaths)
 	p.size.Add(1)
+	p.addFingerprint(added.fingerprint)
 	p.Growth.Fire()
 	return true
 }
@@ -169,10 +181,23 @@ func (p *Pool) listFrom(offset uint64) []*pooledRevocation {
 // pool, it waits for one until ctx ends.
 func (p *Pool) ListPage(ctx context.Context, request *api.ListRevocationsRequest) *api.ListRevocationsResponse {
 	if request.GetPoolId() != p.id {
-		return p.buildPage(0)
+		return p.appendFingerprints(p.buildPage(0))
 	}
 	p.Growth.WaitUntil(ctx, func() bool { return uint64(p.size.Load()) > request.GetOffset() })
+	if request.GetNeedsFingerprints() {
+		return p.appendFingerprints(p.buildPage(request.GetOffset()))
+	}
 	return p.buildPage(request.GetOffset())
+}
+
+// appendFingerprints adds to page those of the revocations that follow it.
+func (p *Pool) appendFingerprints(page *api.ListRevocationsResponse) *api.ListRevocationsResponse {
+	later := p.listFrom(page.Next.Offset)
+	later = later[:min(uint64(len(later)), page.PoolSize-page.Next.Offset)]
+	for _, revocation := range later[max(len(later)-maxFingerprintCount, 0):] {
+		page.LaterFingerprints = append(page.LaterFingerprints, revocation.fingerprint)
+	}
+	return page
 }
 
 // RewindRequest returns a request for which ListPage does not wait, and that omits nothing of the answer to request.
@@ -180,7 +205,7 @@ func RewindRequest(request *api.ListRevocationsRequest) *api.ListRevocationsRequ
 	if request.GetOffset() == 0 {
 		return new(api.ListRevocationsRequest)
 	}
-	return &api.ListRevocationsRequest{PoolId: request.GetPoolId(), Offset: request.GetOffset() - 1}
+	return &api.ListRevocationsRequest{PoolId: request.GetPoolId(), Offset: request.GetOffset() - 1, NeedsFingerprints: request.GetNeedsFingerprints()}
 }
 
 func (p *Pool) buildPage(offset uint64) *api.ListRevocationsResponse {
