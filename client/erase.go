@@ -50,11 +50,13 @@ func (r RemovableHolds) CheckHolds(holds []ErasedHold, searchErr error) error {
 }
 
 func (r RemovableHolds) listUnnamedHolds(holds []ErasedHold) []ErasedHold {
-	return slices.DeleteFunc(slices.Clone(holds), func(hold ErasedHold) bool {
-		return slices.ContainsFunc(r, func(eventType string) bool {
-			name, change := holdtype.ParseType(eventType)
-			return change == holdtype.Opened && name == hold.Name
-		})
+	return slices.DeleteFunc(slices.Clone(holds), func(hold ErasedHold) bool { return r.namesHold(hold.Name) })
+}
+
+func (r RemovableHolds) namesHold(holdName string) bool {
+	return slices.ContainsFunc(r, func(eventType string) bool {
+		name, change := holdtype.ParseType(eventType)
+		return change == holdtype.Opened && name == holdName
 	})
 }
 

@@ -97,6 +97,8 @@ type holdReport struct {
 	holds []ErasedHold
 	// dependencies maps each target that can change a hold, without its key, to the normalized keys that decide that.
 	dependencies map[shardTarget][]string
+	// isHeld has those of these keys with an open hold that the erasure must not change.
+	isHeld map[string]bool
 	// positions has, for each shard that was read, a position that holds reflects.
 	positions map[entry.ShardName]uint64
 }
@@ -117,7 +119,7 @@ func (h *holdCheck) findChangedHolds(ctx context.Context, targets []shardTarget,
 }
 
 func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, savedPositions map[entry.ShardName]uint64) (holdReport, error) {
-	report := holdReport{dependencies: map[shardTarget][]string{}, positions: map[entry.ShardName]uint64{}}
+	report := holdReport{dependencies: map[shardTarget][]string{}, isHeld: map[string]bool{}, positions: map[entry.ShardName]uint64{}}
 	maps.Copy(report.positions, savedPositions)
 	deciding, err := h.readTargets(ctx, targets, savedPositions, report.positions)
 	if err != nil || len(deciding) == 0 {
@@ -150,6 +152,9 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 		}
 		for _, key := range unread {
 			isRead[key] = true
+			report.isHeld[key] = slices.ContainsFunc(h.histories[key], func(history *rules.History) bool {
+				return slices.ContainsFunc(history.ListOpenHolds(), func(hold rules.Hold) bool { return !h.removable.namesHold(hold.Name) })
+			})
 		}
 		comparison = &rules.ErasureComparison{Histories: h.histories, Predecessors: h.predecessors}
 	}

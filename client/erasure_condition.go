@@ -64,6 +64,10 @@ func (h *holdCheck) newCondition(ctx context.Context, shard entry.ShardName, tar
 			if keyHash := entry.HashKey(shardID, []byte(key)); target != (entry.Target{KeyHash: keyHash}) {
 				isWatched[keyHash] = true
 			}
+			// Two erasures can each be harmless only because the other's target keeps a link. This hash is sorted first.
+			if report.isHeld[key] {
+				isWatched[entry.AnyTombstone] = true
+			}
 		}
 	}
 	if !hasWholeKey && len(isWatched) == 0 {
@@ -92,7 +96,7 @@ func (h *holdCheck) isConditional(ctx context.Context, shard entry.ShardName) (_
 }
 
 // listUncoveredTargets returns the targets of tombstone whose holds can change without a failure of its condition:
-// by an event in another shard or past the limit of watched keys, or by any if shard has no conditions. h may be nil.
+// by an event in another shard or past the limit of watched keys, by a tombstone before entry.FeatureLevelProvedFacts, or by any if shard has no conditions. h may be nil.
 func (h *holdCheck) listUncoveredTargets(shard entry.ShardName, tombstone *entry.Tombstone) []entry.Target {
 	if h == nil {
 		return nil
@@ -106,7 +110,7 @@ func (h *holdCheck) listUncoveredTargets(shard entry.ShardName, tombstone *entry
 			return false
 		}
 		row := h.rows[rowAddress{shard, target.KeyHash}]
-		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && isOnlyShard && !isFullCondition(tombstone.Condition)
+		return row == nil || !row.mayChangeHolds[target] || tombstone.Condition != nil && isOnlyShard && !isFullCondition(tombstone.Condition) && !tombstone.Condition.WatchesTombstones()
 	})
 }
 

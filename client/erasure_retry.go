@@ -50,13 +50,20 @@ func (c *Client) appendTombstoneParts(ctx context.Context, shard entry.ShardName
 	parts := make([][]TombstoneResult, len(tombstones))
 	var retries errgroup.Group
 	retries.SetLimit(maxSearchRequests)
+	// exclusion keeps the erasure's own tombstones from failing a condition that watches all.
+	var exclusion sync.RWMutex
 	for index, content := range tombstones {
 		var result TombstoneResult
 		if !isUncovered[index] {
 			result.Result, coveredResults = coveredResults[0], coveredResults[1:]
 		}
 		retries.Go(func() error {
-			tombstone := *content.Tombstone
+			tombstone, lock := *content.Tombstone, exclusion.RLocker()
+			if tombstone.Condition.WatchesTombstones() {
+				lock = &exclusion
+			}
+			lock.Lock()
+			defer lock.Unlock()
 			if isUncovered[index] {
 				retrier.waitToSend(ctx, &tombstone)
 				result = retrier.sendTombstone(ctx, &tombstone, retrier.planCondition(&tombstone))
@@ -147,7 +154,7 @@ func (r *tombstoneRetrier) renewCondition(ctx context.Context, tombstone *entry.
 		return false, err
 	}
 	previous, isTarget := tombstone.Condition, mapConditionKeys(tombstone)
-	needsPlan := head.Size <= previous.Position || isPart && len(previous.WatchedKeyHashes) > 0 || len(r.check.listUncoveredTargets(r.shard, tombstone)) != 0
+	needsPlan := head.Size <= previous.Position || previous.WatchesTombstones() || isPart && len(previous.WatchedKeyHashes) > 0 || len(r.check.listUncoveredTargets(r.shard, tombstone)) != 0
 	for keyHashes := range slices.Chunk(slices.Collect(maps.Keys(isTarget)), proof.MaxSelectorKeys) {
 		if head.Size <= previous.Position {
 			break

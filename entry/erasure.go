@@ -26,6 +26,27 @@ type ErasureCondition struct {
 	WatchedKeyHashes []KeyHash
 }
 
+// AnyTombstone is the hash of no key. From FeatureLevelProvedFacts, a condition that watches it also fails on every tombstone after its Position.
+var AnyTombstone = KeyHash{len(KeyHash{}) - 1: 1}
+
+// WatchesTombstones reports whether c, which may be nil, watches AnyTombstone.
+func (c *ErasureCondition) WatchesTombstones() bool {
+	return c != nil && slices.Contains(c.WatchedKeyHashes, AnyTombstone)
+}
+
+// VisitConditionHashes yields the hashes under which a condition finds e: those of its events' keys, or AnyTombstone.
+func (e *Entry) VisitConditionHashes(yield func(KeyHash) bool) {
+	if e.Kind == KindTombstone {
+		yield(AnyTombstone)
+		return
+	}
+	for i := range e.Events {
+		if !yield(e.Events[i].KeyHash) {
+			return
+		}
+	}
+}
+
 // Target selects the events with KeyHash: all earlier ones if Position is 0, or else only the one
 // at (Position, Index).
 type Target struct {

@@ -104,6 +104,9 @@ func (h *History) MayChangeHolds(target entry.Target) bool {
 // HasOpenHold reports whether the key has a hold of its own before the planned erasure.
 func (h *History) HasOpenHold() bool { return len(h.getState(false).Holds) != 0 }
 
+// ListOpenHolds returns the holds of HasOpenHold.
+func (h *History) ListOpenHolds() []Hold { return DecodeHolds(h.getState(false).Holds, h.Key) }
+
 // HasParentEvent reports whether an event names the key as a parent, or is erased and may have. Only the erasure of the whole key ends its children's links.
 func (h *History) HasParentEvent() bool {
 	return slices.ContainsFunc(h.events, func(event Event) bool {

@@ -97,6 +97,8 @@ func (q *Queue) observeErasureConditions(attempts []*attempt) []*attempt {
 		if condition == nil || !condition.IsErasure {
 			return false
 		}
+		// A replica of an earlier release would ignore such a condition, and so fork the chain.
+		condition.CountsTombstones = slices.Contains(condition.SpellingHashes, entry.AnyTombstone) && q.shard.GetFeatureLevel() >= entry.FeatureLevelProvedFacts
 		positions, size, err := q.shard.FindLastEvents(condition.ListKeyHashes(&pending.result.Prepared.Entry), min(condition.LastPosition, math.MaxUint64-1)+1)
 		if err != nil {
 			refuseAll([]*attempt{pending}, q.newLookupError(err))

@@ -27,9 +27,9 @@ func NewLastEvents(keyHashes []entry.KeyHash) LastEvents {
 
 // AddEntry takes the accepted entry at position, with its key hashes.
 func (l LastEvents) AddEntry(position uint64, accepted *entry.Entry) {
-	for i := range accepted.Events {
-		if last, isSought := l.positions[accepted.Events[i].KeyHash]; isSought {
-			l.positions[accepted.Events[i].KeyHash] = max(last, position)
+	for keyHash := range accepted.VisitConditionHashes {
+		if last, isSought := l.positions[keyHash]; isSought {
+			l.positions[keyHash] = max(last, position)
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Condition struct {
 	// SpellingHashes is the result of HashOtherSpellings. It is part of the proposal, so that no
 	// verdict depends on the spellings that a replica's version knows.
 	SpellingHashes []entry.KeyHash
+	// CountsTombstones makes entry.AnyTombstone count. Only the submitting replica sets it, once every replica can decode it.
+	CountsTombstones bool
 	// IsErasure marks the condition of a tombstone. It is not encoded, since the entry shows it.
 	IsErasure bool
 }
@@ -61,13 +63,20 @@ func (c *Condition) ListKeyHashes(conditional *entry.Entry) (keyHashes []entry.K
 			keyHashes = append(keyHashes, target.KeyHash)
 		}
 	}
-	return append(keyHashes, c.SpellingHashes...)
+	keyHashes = slices.DeleteFunc(append(keyHashes, c.SpellingHashes...), func(keyHash entry.KeyHash) bool { return keyHash == entry.AnyTombstone })
+	if c.CountsTombstones {
+		keyHashes = append(keyHashes, entry.AnyTombstone)
+	}
+	return keyHashes
 }
 
 func (c *Condition) encode() []byte {
 	buffer := codec.AppendBytes(appendNumbers([]byte{conditionMarker}, c.LastPosition, c.ObservedPosition, c.ObservedSize), c.FallbackSignature)
 	for _, keyHash := range c.SpellingHashes {
 		buffer = append(buffer, keyHash[:]...)
+	}
+	if c.CountsTombstones {
+		buffer = codec.AppendBool(buffer, true)
 	}
 	return buffer
 }
@@ -80,6 +89,10 @@ func decodeCondition(element *verifier.Prepared) (_ Condition, isCondition bool)
 	reader := codec.NewReader(element.Data[1:])
 	c := Condition{LastPosition: reader.ReadUvarint(), ObservedPosition: reader.ReadUvarint(), ObservedSize: reader.ReadUvarint(), FallbackSignature: reader.ReadBytes()}
 	for reader.HasMore() && reader.GetError() == nil {
+		if isLastByte := 1+reader.GetOffset() == len(element.Data)-1; isLastByte {
+			c.CountsTombstones = reader.ReadBool()
+			break
+		}
 		var keyHash entry.KeyHash
 		reader.ReadInto(keyHash[:])
 		c.SpellingHashes = append(c.SpellingHashes, keyHash)
@@ -113,7 +126,7 @@ func (c *Condition) newFailure(actualPosition uint64) *entry.Error {
 }
 
 // LastEventFinder returns, for each of keyHashes, the highest position in [from, to] of an event with
-// that key, erased or not, or 0.
+// that key, erased or not, or 0. For entry.AnyTombstone it is that of a tombstone.
 type LastEventFinder func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error)
 
 // FindConfirmedEvents is history.FindLastEvents for key hashes that a client has chosen, as those of a tombstone's condition.
@@ -138,6 +151,7 @@ func FindConfirmedEvents(history History, shardID entry.Hash, keyHashes []entry.
 				event.DeriveHashes(shardID)
 				hasEvent[event.KeyHash] = true
 			}
+			hasEvent[entry.AnyTombstone] = hasEvent[entry.AnyTombstone] || saved.Kind == entry.KindTombstone
 			isRead[position] = true
 		}
 		if !hasEvent[keyHashes[i]] {
@@ -243,9 +257,12 @@ func (b *batchConditions) prepareFallbacks(proposal *Proposal) {
 
 // visitKeys calls visit with each key of e that a condition has.
 func (b *batchConditions) visitKeys(e *entry.Entry, visit func(entry.KeyHash)) {
-	for i := 0; i < len(e.Events) && b.lastEvents != nil; i++ {
-		if _, hasCondition := b.lastEvents[e.Events[i].KeyHash]; hasCondition {
-			visit(e.Events[i].KeyHash)
+	if b.lastEvents == nil {
+		return
+	}
+	for keyHash := range e.VisitConditionHashes {
+		if _, hasCondition := b.lastEvents[keyHash]; hasCondition {
+			visit(keyHash)
 		}
 	}
 }
@@ -279,7 +296,9 @@ func (b *batchConditions) evaluate(condition *batchCondition, position uint64) *
 		return nil
 	}
 	failure := condition.newFailure(actualPosition)
-	if condition.IsErasure {
+	if condition.CountsTombstones {
+		failure.Message = fmt.Sprintf("position %d has another tombstone, or an event of a key of this one or of its container, after the check for holds at %d", actualPosition, condition.LastPosition)
+	} else if condition.IsErasure {
 		failure.Message = fmt.Sprintf("a key of the tombstone, or its container, has an event at position %d, after the check for holds at %d", actualPosition, condition.LastPosition)
 	}
 	return failure

@@ -67,3 +67,28 @@ func TestErasureConditionsMatchTheModel(t *testing.T) {
 		t.Errorf("verdictCounts = %v, expected at least 20 of each", verdictCounts)
 	}
 }
+
+func TestConditionCountsTombstonesOnlyIfItsReplicaHasSaidSo(t *testing.T) {
+	t.Parallel()
+	log := logtest.NewLog(t)
+	writer := log.AddWriter("clerk", entry.PermissionErase)
+	p, sequence := newApplierPair(t, log), uint64(0)
+	newSubmission := func(checkedPosition uint64, countsTombstones bool) Submission {
+		sequence++
+		content := entry.Entry{Kind: entry.KindTombstone, Sequence: sequence, Tombstone: &entry.Tombstone{Targets: []entry.Target{{KeyHash: entry.AnyTombstone}}}}
+		prepared := verifier.Prepare(log.ID, [][]byte{writer.Sign(content), writer.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: sequence})})
+		return Submission{Prepared: &prepared[0], Condition: &Condition{
+			LastPosition: checkedPosition, ObservedPosition: checkedPosition, ObservedSize: checkedPosition, FallbackSignature: prepared[1].Entry.Signatures[0].Value[:],
+			SpellingHashes: []entry.KeyHash{entry.AnyTombstone}, CountsTombstones: countsTombstones,
+		}}
+	}
+	start := log.GetPosition()
+	results := p.applySubmissions(log.GetClock(), newSubmission(start, true), newSubmission(start, true), newSubmission(start, false))
+	// The fallback of a failed condition is no tombstone.
+	results = append(results, p.applySubmissions(log.GetClock(), newSubmission(start, true), newSubmission(start+3, true), newSubmission(start, false))...)
+	for index, isFailure := range []bool{false, true, false, true, false, false} {
+		if result := results[index]; result.Err != nil || (result.ConditionErr != nil) != isFailure {
+			t.Errorf("submission %d has Err = %v and ConditionErr = %v, expected isFailure = %t", index, result.Err, result.ConditionErr, isFailure)
+		}
+	}
+}

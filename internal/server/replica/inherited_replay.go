@@ -60,8 +60,8 @@ func (a *Applier) replayDeferred(replay *deferredReplay, find LastEventFinder) e
 				replay.root = frontier.ComputeRoot()
 				return nil
 			}
-			for _, event := range record.Entry.Events {
-				lastEvents[event.KeyHash] = record.Position
+			for keyHash := range record.Entry.VisitConditionHashes {
+				lastEvents[keyHash] = record.Position
 			}
 		}
 	}

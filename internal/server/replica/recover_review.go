@@ -104,8 +104,8 @@ func (a *Applier) ReviewRecovery(plan *RecoveryPlan, request RecoveryRequest, hi
 		}
 		for _, record := range a.Apply(batch).Verified.GetRecords() {
 			log.chainHashes = append(log.chainHashes, record.ChainHash)
-			for _, event := range record.Entry.Events {
-				log.lastEvents[event.KeyHash] = record.Position
+			for keyHash := range record.Entry.VisitConditionHashes {
+				log.lastEvents[keyHash] = record.Position
 			}
 		}
 	}

@@ -87,7 +87,9 @@ func (l *recordLog) findLastEvents(findLast lastPositionFinder, keyHashes []entr
 	positions := make([]uint64, len(keyHashes))
 	for i, keyHash := range keyHashes {
 		termIndex, _ := slices.BinarySearchFunc(terms, makeKeyTerm(keyHash), index.Term.Compare)
-		positions[i] = found[termIndex]
+		if positions[i] = found[termIndex]; keyHash == entry.AnyTombstone && err == nil {
+			positions[i], err = l.findLastPosition(index.TableKind, makeKindTerm(entry.KindTombstone), from, to)
+		}
 	}
 	return positions, err
 }

@@ -25,13 +25,13 @@ func TestLastEventsComeFromRecordsUntilALostIndexIsRebuilt(t *testing.T) {
 
 	scanned := map[entry.KeyHash]uint64{}
 	testutil.RequireNoError(t, shard.VisitAcceptedEntries(1, last, func(position uint64, accepted *entry.Entry) {
-		for _, event := range accepted.Events {
-			scanned[event.KeyHash] = position
+		for keyHash := range accepted.VisitConditionHashes {
+			scanned[keyHash] = position
 		}
 	}))
 	keyHashes := slices.Collect(maps.Keys(scanned))
 	positions, err := shard.FindLastEvents(keyHashes, 1, last)
-	if !errors.Is(err, ErrIndexing) || len(keyHashes) == 0 {
+	if !errors.Is(err, ErrIndexing) || len(keyHashes) < 2 || scanned[entry.AnyTombstone] == 0 {
 		t.Fatalf("the lookup of %d keys returned %v, expected ErrIndexing", len(keyHashes), err)
 	}
 	testutil.RequireNoError(t, wait.PollUntil(t.Context(), time.Millisecond, func() bool {

@@ -9,8 +9,8 @@ import (
 func FindLastEvents(records []verifier.Record, keyHashes []entry.KeyHash) []uint64 {
 	lastPositions := map[entry.KeyHash]uint64{}
 	for i := range records {
-		for _, event := range records[i].Entry.Events {
-			lastPositions[event.KeyHash] = records[i].Position
+		for keyHash := range records[i].Entry.VisitConditionHashes {
+			lastPositions[keyHash] = records[i].Position
 		}
 	}
 	positions := make([]uint64, len(keyHashes))
