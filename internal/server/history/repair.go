@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -35,9 +36,11 @@ type ScrubProgress struct {
 type RepairConfig struct {
 	Store *storage.ShardStore
 	// ListPeers returns the reachable nodes that hold or held the shard.
-	ListPeers     func() []Peer
-	ScrubInterval time.Duration
-	Logger        *slog.Logger
+	ListPeers func() []Peer
+	// FindFallbackSources, unless nil, yields the sources that may have the records from a position on, if no peer has. It may block.
+	FindFallbackSources func(ctx context.Context, from uint64) iter.Seq[batch.PageSource]
+	ScrubInterval       time.Duration
+	Logger              *slog.Logger
 
 	// OnBackfill receives the result of each backfill, and OnDamage each unrepaired damage, or nil.
 	OnBackfill, OnDamage func(error)
@@ -168,13 +171,16 @@ func (r *Repairer) repairSuspect(ctx context.Context, position uint64) error {
 	return err
 }
 
-// repairSlice scrubs the slice that starts at position from, and repairs it from peers and from its own frames.
+// repairSlice scrubs the slice that starts at position from, and repairs it from peers, from its own frames, or else from the fallback sources.
 func (r *Repairer) repairSlice(ctx context.Context, from uint64) error {
 	damage, err := r.config.Store.Scrub(ctx, storage.Range{From: from, To: from + scrubSliceRecords - 1})
 	if err == nil && !damage.IsEmpty() {
 		copies := append(listCopies(r.config.ListPeers()), r.config.Store.GetCurrentLog())
 		if err = r.config.Store.Repair(ctx, damage, batch.ListRotations(copies)...); err == nil {
 			r.config.Logger.Warn("repaired damaged storage from peers", "ranges", damage.Ranges, "checkpoints", damage.Checkpoints)
+		} else if r.repairFromFallback(ctx, damage) {
+			err = nil
+			r.config.Logger.Warn("repaired damaged storage from the object store or the registry", "ranges", damage.Ranges, "checkpoints", damage.Checkpoints)
 		} else if position, _ := storage.FindDamage(err); storage.IsCorruption(err) && position >= from && position < from+scrubSliceRecords {
 			r.config.OnBeyondRepair()
 		}
@@ -184,4 +190,16 @@ func (r *Repairer) repairSlice(ctx context.Context, from uint64) error {
 	}
 	r.config.OnDamage(err)
 	return err
+}
+
+func (r *Repairer) repairFromFallback(ctx context.Context, damage storage.Damage) (isRepaired bool) {
+	if r.config.FindFallbackSources == nil || len(damage.Ranges) == 0 {
+		return false
+	}
+	for source := range r.config.FindFallbackSources(ctx, damage.Ranges[0].From) {
+		if r.config.Store.Repair(ctx, damage, source) == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/history"
+	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
@@ -19,7 +22,7 @@ func (s *Runner) newRepairer(scrub history.ScrubProgress) *history.Repairer {
 		}
 	}
 	return history.NewRepairer(history.RepairConfig{
-		Store: s.store, ListPeers: s.listRepairSources, ScrubInterval: s.env.ScrubInterval, Logger: s.logger,
+		Store: s.store, ListPeers: s.listRepairSources, FindFallbackSources: s.findFallbackSources, ScrubInterval: s.env.ScrubInterval, Logger: s.logger,
 		OnBackfill: newReporter(problemBackfillFailed), OnDamage: newReporter(problemCorruptData),
 		OnScrubProgress: s.syncs.markDirty, OnBeyondRepair: s.requestSalvage,
 	}, scrub)
@@ -30,6 +33,11 @@ func (s *Runner) listRepairSources() []history.Peer {
 	nodes, leader := s.ListLivePeers(), s.status.Load().Leader
 	index := slices.IndexFunc(nodes, func(node entry.Node) bool { return node.Number == leader })
 	return s.connectPeers(slices.Concat(nodes[index+1:], nodes[:index+1]))
+}
+
+func (s *Runner) findFallbackSources(ctx context.Context, from uint64) iter.Seq[batch.PageSource] {
+	definition, _ := s.env.GetRegistry().GetShard(s.name)
+	return recovery.FindRepairSources(ctx, s.store, s.name, definition.Genesis, from)
 }
 
 // ReportError schedules a repair if err reports damage, and stops the node if it reports a failed
