@@ -183,6 +183,7 @@ func (c *collector) collectCurrentRecords(ctx context.Context, evidence *Evidenc
 	if isMostRecent := c.Review.CheckLogRecency() == nil; !isMostRecent {
 		return nil
 	}
+	evidence.Current.Gap = c.findGap(ctx, log)
 	var damagedPosition uint64
 	if c.Store.GetFirstPosition() == entry.GenesisPosition && !c.IsSoleReplica {
 		if damagedPosition, err = log.FindDamage(ctx, c.Review.GetCopiedPosition()+1); err != nil {

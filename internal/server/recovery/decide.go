@@ -34,7 +34,7 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 		// The position that accepts one loss also accepts the other.
 		salvageErr = entry.Errorf(refusal.Code, "%s; but %s", refusal.Message, entry.AsError(extensionErr).Message)
 	}
-	lossErr := cmp.Or(salvageErr, recencyErr, extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan), d.checkDamagedCopies(plan), d.checkStoredShards(plan))
+	lossErr := cmp.Or(salvageErr, recencyErr, d.checkGap(plan), extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan), d.checkDamagedCopies(plan), d.checkStoredShards(plan))
 	if recencyErr != nil {
 		return nil, cmp.Or(d.Survey.CheckAnswers(), lossErr)
 	}

@@ -119,6 +119,8 @@ type Prefix struct {
 	Repairs []Repair
 	// DamagedPosition is the first record of the log that no source repairs, or 0.
 	DamagedPosition uint64
+	// Gap, unless nil, is what the log's unfinished backfill cannot get.
+	Gap *Gap
 	// Extensions are the longest continuations of the prefix that the node can read elsewhere.
 	Extensions []Extension
 	// Unusable describes the objects that may hold a continuation which Extensions lacks.

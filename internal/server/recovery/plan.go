@@ -86,6 +86,9 @@ func (p *Plan) ListSteps() (steps []string) {
 	if p.Extension != nil {
 		steps = append(steps, fmt.Sprintf("take positions %d to %d from %s", p.Local.Position+1, p.Position, p.Extension.Source))
 	}
+	if gap := p.Local.Gap; gap != nil {
+		steps = append(steps, fmt.Sprintf("serve none of positions 1 to %d until another node has them", gap.To))
+	}
 	if p.CommittedPosition < p.Position {
 		steps = append(steps, fmt.Sprintf("keep the entries at positions %d to %d, which are not known to be committed; if this recovery accepts a loss, any receipt after position %d may be lost",
 			p.CommittedPosition+1, p.Position, p.CommittedPosition))
