@@ -8,7 +8,6 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. The likely cause, [doubled timeouts](decisions/writer-connections.md), is fixed; 20 simulated seeds of this case show no stall since. |
-| Restores | A rehearsal [may fail](bugs/rehearsal-failed-on-a-large-tail.md) if the running country erases an event of a tail above 128 MiB meanwhile. |
 | TypeScript | `readShard` has one deadline for a whole page, so it may never advance on a slow link. |
 | Relays | A relay that has applied a tombstone may pass on a chunk that it has just fetched from a replica that has not. That replica would send the same rows to the same reader, within `max_staleness`. |
 | Refills | Seen three times: over 600 kbit/s from each peer, an emptied node had completed no shard of 22 MB after 300 s and 44 MB. That may be only the [cost of asking several peers](bugs/catch-up-stayed-with-a-slow-source.md). |

@@ -8,7 +8,7 @@
 
 **Fix.** `shard create` registers a port only after each of its nodes has confirmed a head of the registry or of the country's shard, if it has one of those.
 
-**Still open.** A node can fail between that check and the founding, and a node with neither shard is not checked.
+**Still open.** A node can fail between that check and the founding, and a node with neither shard is not checked. A further model-run test showed the same with a broken link between two followers, which both reach their leader.
 Falling back whenever the country's shard has no split was rejected. After a recovery that has lost the split, it would send an open port's events and reads to the country's shard.
 A safe fix needs a majority of the port's replicas to state that they have never joined, which is a new message.
 
