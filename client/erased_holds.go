@@ -97,8 +97,8 @@ type holdReport struct {
 	holds []ErasedHold
 	// dependencies maps each target that can change a hold, without its key, to the normalized keys that decide that.
 	dependencies map[shardTarget][]string
-	// isHeld has those of these keys with an open hold that the erasure must not change.
-	isHeld map[string]bool
+	// watchesTombstones has those targets that, together with a concurrent erasure, can change a hold that is not removable.
+	watchesTombstones map[shardTarget]bool
 	// positions has, for each shard that was read, a position that holds reflects.
 	positions map[entry.ShardName]uint64
 }
@@ -119,7 +119,7 @@ func (h *holdCheck) findChangedHolds(ctx context.Context, targets []shardTarget,
 }
 
 func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, savedPositions map[entry.ShardName]uint64) (holdReport, error) {
-	report := holdReport{dependencies: map[shardTarget][]string{}, isHeld: map[string]bool{}, positions: map[entry.ShardName]uint64{}}
+	report := holdReport{dependencies: map[shardTarget][]string{}, watchesTombstones: map[shardTarget]bool{}, positions: map[entry.ShardName]uint64{}}
 	maps.Copy(report.positions, savedPositions)
 	deciding, err := h.readTargets(ctx, targets, savedPositions, report.positions)
 	if err != nil || len(deciding) == 0 {
@@ -130,8 +130,10 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	}
 	comparison := &rules.ErasureComparison{Histories: h.histories, Predecessors: h.predecessors}
 	// Each round reads one more level of containers.
-	for isRead := map[string]bool{}; ; {
+	for isRead, isHeld := map[string]bool{}, map[string]bool{}; ; {
 		var unread []string
+		// ownersByLink caches the results of ListRemainingOwners, since a key can have many targets.
+		ownersByLink := map[string][]string{}
 		for _, target := range deciding {
 			// The key of a row whose events are all erased is known only once a query of that key has found the row.
 			if link := h.getRow(target).link; link != "" {
@@ -139,7 +141,12 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 				if isRead[link] {
 					dependencies = comparison.ListDependencies(link)
 				}
+				if _, isCached := ownersByLink[link]; isRead[link] && !isCached {
+					ownersByLink[link] = comparison.ListRemainingOwners(link)
+					unread = append(unread, slices.DeleteFunc(slices.Clone(ownersByLink[link]), func(key string) bool { return isRead[key] })...)
+				}
 				report.dependencies[target] = dependencies
+				report.watchesTombstones[target] = slices.ContainsFunc(ownersByLink[link], func(key string) bool { return isHeld[key] })
 				unread = append(unread, slices.DeleteFunc(slices.Clone(dependencies), func(key string) bool { return isRead[key] })...)
 			}
 		}
@@ -152,7 +159,7 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 		}
 		for _, key := range unread {
 			isRead[key] = true
-			report.isHeld[key] = slices.ContainsFunc(h.histories[key], func(history *rules.History) bool {
+			isHeld[key] = slices.ContainsFunc(h.histories[key], func(history *rules.History) bool {
 				return slices.ContainsFunc(history.ListOpenHolds(), func(hold rules.Hold) bool { return !h.removable.namesHold(hold.Name) })
 			})
 		}

@@ -64,10 +64,10 @@ func (h *holdCheck) newCondition(ctx context.Context, shard entry.ShardName, tar
 			if keyHash := entry.HashKey(shardID, []byte(key)); target != (entry.Target{KeyHash: keyHash}) {
 				isWatched[keyHash] = true
 			}
-			// Two erasures can each be harmless only because the other's target keeps a link. This hash is sorted first.
-			if report.isHeld[key] {
-				isWatched[entry.AnyTombstone] = true
-			}
+		}
+		// Two erasures can each be harmless only because the other's target keeps or ends a link. This hash is sorted first.
+		if report.watchesTombstones[shardTarget{shard: shard, Target: target}] {
+			isWatched[entry.AnyTombstone] = true
 		}
 	}
 	if !hasWholeKey && len(isWatched) == 0 {
@@ -120,8 +120,8 @@ func (h *holdCheck) checkSavedTombstone(ctx context.Context, shard entry.ShardNa
 	if err != nil {
 		return fmt.Errorf("the tombstone at position %d of %s is saved, but the check for holds that were opened meanwhile failed: %w", position, shard, err)
 	}
-	lost := slices.DeleteFunc(report.holds, func(hold ErasedHold) bool { return hold.IsAdded || hold.Shard == shard && hold.Position > position })
-	if unnamed := h.removable.listUnnamedHolds(lost); len(unnamed) != 0 {
+	changed := slices.DeleteFunc(report.holds, func(hold ErasedHold) bool { return hold.Shard == shard && hold.Position > position })
+	if unnamed := h.removable.listUnnamedHolds(changed); len(unnamed) != 0 {
 		return entry.Errorf(entry.CodeUnsafeChange, "the tombstone at position %d of %s is saved, but concurrent events made it %s; tell the authority of each hold", position, shard, describeChanges(unnamed))
 	}
 	if unreadCount := h.countUnreadEvents(shard, uncovered, position); unreadCount != 0 {

@@ -25,11 +25,12 @@ func (c *Client) SubmitCheckedProposal(ctx context.Context, proposal *Proposal, 
 		}
 	}
 	check := c.newHoldCheck(slices.Compact(slices.Sorted(slices.Values(shards))), removable)
-	for range MaxErasureAttempts {
+	for attemptCount := 0; attemptCount < MaxErasureAttempts; attemptCount++ {
 		if err := check.setConditions(ctx, proposal, pending, results == nil); err != nil {
 			return results, cmp.Or(checkErr, err)
 		}
 		results = submit()
+		pendingCount := len(pending)
 		pending = slices.DeleteFunc(pending, func(index int) bool {
 			proposed, result := &proposal.Entries[index], results[index]
 			if uncovered := check.listUncoveredTargets(proposed.Shard, proposed.Entry.Tombstone); result.Outcome == Saved && len(uncovered) != 0 {
@@ -39,6 +40,9 @@ func (c *Client) SubmitCheckedProposal(ctx context.Context, proposal *Proposal, 
 		})
 		if !proposal.hasFailedCondition {
 			break
+		} else if len(pending) < pendingCount {
+			// The limit is for one tombstone, since each saved one can fail the condition of the next.
+			attemptCount = -1
 		}
 	}
 	return results, checkErr

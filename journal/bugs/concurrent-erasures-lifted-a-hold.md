@@ -6,7 +6,7 @@
 
 **Cause.** Each check saw the other packing. A tombstone's condition counted only later events, and a port without a predecessor had no check after the tombstone.
 
-**Fix.** If a key that decides a target's holds has an open hold that the erasure does not name, the condition also watches `entry.AnyTombstone`. Every tombstone in the shard then fails it, and the client checks again.
+**Fix.** If a target's key [keeps a packing](erased-unpackings-revived-a-held-container.md) under an open hold that the erasure does not name, the condition also watches `entry.AnyTombstone`. Every tombstone in the shard then fails it, and the client checks again.
 A tombstone's kind survives erasure, so all replicas agree. The admitting replica marks such a condition in the proposal, and only from feature level 4: an earlier replica would ignore it and fork.
 At every level, such a tombstone gets the check after its receipt. One erasure sends them singly, so that its own tombstones fail none.
 
@@ -17,5 +17,4 @@ Watching the tombstones of only the deciding keys would fail less often. It need
 **Cost.** One more byte in the condition of a Raft proposal, at feature level 4. Beside a hold, an erasure is not pipelined, and another's bulk erasure in that shard can make it fail with `condition_failed` until that ends.
 
 **Still open.** Before feature level 4, and across shards, the loss is only reported (`TestErasureThatFollowsACheckIsReportedBeforeFeatureLevel4`).
-The check does not read a container that the key has left, so two erasures of its unpackings can put it under that one's hold (`TestSecondOfTwoErasuresThatTogetherPutAKeyUnderAHoldIsRefused`).
-Watching every tombstone for each erased packing would end that, and make parallel erasures without any hold refuse each other.
+An order between the tombstones of two shards needs a lock in both. Below level 4 a replica of an earlier release would ignore the condition, and an event cannot stand in for the tombstone, since an eraser may lack `append`.

@@ -40,11 +40,59 @@ func TestSecondOfTwoErasuresThatTogetherLiftAHoldIsRefused(t *testing.T) {
 func TestSecondOfTwoErasuresThatTogetherPutAKeyUnderAHoldIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	requireHoldRefusal(t, eraseConcurrently(t, cluster, "DELETE", "DELETE").Err)
+}
+
+// planUnpackingErasures gives an item two unpackings from a tote, and returns a function that plans the erasure of one.
+func planUnpackingErasures(t *testing.T, cluster *harness.Cluster) func(index int) *client.ErasurePlan {
+	t.Helper()
+	for index, action := range []string{"ADD", "DELETE", "DELETE"} {
+		cluster.MustRun(formatAggregation(action, 2001+index, "", "tote", "item"), "append", "nl/rtm")
+	}
+	unpackings := listRecords(t, cluster, client.Query{Key: []byte("item")})[1:]
+	return func(index int) *client.ErasurePlan {
+		request := client.ErasureRequest{Shards: []entry.ShardName{portShard}, Events: []client.EventReference{{Position: unpackings[index].Position}}}
+		return &testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), request))[0]
+	}
+}
+
+func TestTwoErasuresPutNoKeyUnderAHoldThatIsOpenedBetweenTheirChecks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	planErasure := planUnpackingErasures(t, cluster)
+	earlierPlan := planErasure(0)
+	cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	testutil.RequireNoError(t, cluster.Client.AppendErasure(t.Context(), planErasure(1))[0].Err)
 	var failure error
-	if result := eraseConcurrently(t, cluster, "DELETE", "DELETE"); result.Outcome == client.Saved {
+	if result := cluster.Client.AppendErasure(t.Context(), earlierPlan)[0]; result.Outcome == client.Saved {
 		failure = errors.New("both unpackings are erased")
 	}
 	testutil.ExpectFailure(t, "both unpackings are erased", failure)
+}
+
+func TestHoldThatTwoErasuresAddIsReportedBeforeFeatureLevel4(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelPrunedCreator}), t.Context()
+	cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	planErasure := planUnpackingErasures(t, cluster)
+	proposal := signProposal(t, cluster, planErasure(0).Tombstones)
+	_, err := cluster.Client.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result {
+		testutil.RequireNoError(t, cluster.Client.AppendErasure(ctx, planErasure(1))[0].Err)
+		return cluster.Client.SubmitProposal(ctx, proposal)
+	})
+	requireHoldRefusal(t, err)
+}
+
+func signProposal(t *testing.T, cluster *harness.Cluster, tombstones []entry.Entry) *client.Proposal {
+	t.Helper()
+	proposal := &client.Proposal{}
+	proposal.Entries = testutil.Must(cluster.Client.Prepare(t.Context(), portShard, tombstones...))
+	for _, path := range cluster.RootKeyPaths {
+		for index := range proposal.Entries {
+			proposal.Entries[index].Entry.Sign(proposal.Entries[index].ShardID, testutil.Must(client.LoadKey(path)))
+		}
+	}
+	return proposal
 }
 
 // submitBesideAnErasure submits the erasure of one of the two packings of an item in a held tote. The other is erased after the first check.
@@ -54,11 +102,7 @@ func submitBesideAnErasure(t *testing.T, level entry.FeatureLevel) (client.Resul
 	cluster.MustRun(formatEvent("tote", "customs_hold.vet")+formatAggregation("ADD", 2001, "", "tote", "item")+formatAggregation("OBSERVE", 2002, "", "tote", "item"), "append", "nl/rtm")
 	packings := listRecords(t, cluster, client.Query{Key: []byte("item")})
 	tombstones := testutil.Must(cluster.Client.PlanEventErasure(ctx, portShard, packings[0].Position, 0))
-	proposal := &client.Proposal{}
-	proposal.Entries = testutil.Must(cluster.Client.Prepare(ctx, portShard, tombstones...))
-	for _, path := range cluster.RootKeyPaths {
-		proposal.Entries[0].Entry.Sign(proposal.Entries[0].ShardID, testutil.Must(client.LoadKey(path)))
-	}
+	proposal := signProposal(t, cluster, tombstones)
 	results, err := cluster.Client.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result {
 		cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(packings[1].Position))
 		return cluster.Client.SubmitProposal(ctx, proposal)
@@ -87,12 +131,25 @@ func TestBulkErasureBesideAHoldFailsNoConditionOfItsOwn(t *testing.T) {
 	keys := makeItemKeys(2*entry.MaxTargets + 1)
 	var lines strings.Builder
 	for _, key := range keys {
-		lines.WriteString(formatPacking(string(key), "tote"))
+		lines.WriteString(formatPacking(string(key), "tote") + formatAggregation("OBSERVE", 2002, "", "tote", string(key)))
 	}
-	cluster.MustRun(lines.String()+formatAggregation("DELETE", 2100, "", "tote")+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	cluster.MustRun(lines.String()+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	// Each item keeps a packing, so each tombstone watches all others.
+	request := client.ErasureRequest{Shards: []entry.ShardName{portShard}}
+	for _, record := range listRecords(t, cluster, client.Query{Key: []byte("tote")}) {
+		for index, event := range record.Entry.Events {
+			if string(event.Key) != "tote" && strings.Contains(string(event.Payload), "OBSERVE") {
+				request.Events = append(request.Events, client.EventReference{Position: record.Position, Index: &index})
+			}
+		}
+	}
 	start := testutil.Must(cluster.Client.GetConfirmedHead(t.Context(), portShard, 0)).Size
-	for _, result := range testutil.Must(cluster.Client.Erase(t.Context(), portShard, keys...)) {
-		testutil.RequireNoError(t, result.Err)
+	plan := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), request))[0]
+	if len(plan.Tombstones) != 3 || !plan.Tombstones[2].Tombstone.Condition.WatchesTombstones() {
+		t.Fatalf("the plan has %d tombstones, expected 3 that watch all others", len(plan.Tombstones))
+	}
+	for _, result := range cluster.Client.AppendErasure(t.Context(), &plan) {
+		testutil.RequireNoError(t, errors.Join(result.Err, result.CheckErr))
 	}
 	// A failed condition leaves an entry without events.
 	end := testutil.Must(cluster.Client.GetConfirmedHead(t.Context(), portShard, 0)).Size
@@ -100,5 +157,43 @@ func TestBulkErasureBesideAHoldFailsNoConditionOfItsOwn(t *testing.T) {
 		if testutil.Must(cluster.Client.GetRecord(t.Context(), portShard, position)).Entry.Kind == entry.KindEvents {
 			t.Errorf("position %d has the fallback of a tombstone", position)
 		}
+	}
+}
+
+func TestPlannedErasureOfTheFormerContentsOfAHeldContainerIsSavedWhole(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	keys := makeItemKeys(entry.MaxTargets + 1)
+	lines := formatPacking(string(keys[0]), "tote") + formatPacking(string(keys[entry.MaxTargets]), "tote")
+	cluster.MustRun(lines+formatAggregation("DELETE", 2100, "", "tote")+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	tombstones := testutil.Must(cluster.Client.PlanErasure(t.Context(), portShard, keys...))
+	for _, result := range cluster.Client.AppendEntries(t.Context(), portShard, tombstones...) {
+		testutil.RequireNoError(t, result.Err)
+	}
+}
+
+// planPackingErasures packs count items into a held tote twice, and returns the tombstone of each first packing. Each fails on any other.
+func planPackingErasures(t *testing.T, cluster *harness.Cluster, count int) (tombstones []entry.Entry) {
+	t.Helper()
+	lines := formatEvent("tote", "customs_hold.vet")
+	for _, key := range makeItemKeys(count) {
+		lines += formatAggregation("ADD", 2001, "", "tote", string(key)) + formatAggregation("OBSERVE", 2002, "", "tote", string(key))
+	}
+	cluster.MustRun(lines, "append", "nl/rtm")
+	for _, key := range makeItemKeys(count) {
+		position := listRecords(t, cluster, client.Query{Key: key})[0].Position
+		tombstones = append(tombstones, testutil.Must(cluster.Client.PlanEventErasure(t.Context(), portShard, position, 0))...)
+	}
+	return tombstones
+}
+
+func TestProposalWhoseTombstonesFailEachOthersConditionsIsSavedWhole(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}), t.Context()
+	proposal := signProposal(t, cluster, planPackingErasures(t, cluster, client.MaxErasureAttempts+1))
+	results, err := cluster.Client.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result { return cluster.Client.SubmitProposal(ctx, proposal) })
+	testutil.RequireNoError(t, err)
+	for _, result := range results {
+		testutil.RequireNoError(t, result.Err)
 	}
 }

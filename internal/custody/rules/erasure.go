@@ -141,7 +141,26 @@ func (c *ErasureComparison) listPossibleParents(key string) []string {
 // ListDependencies returns key, followed by the keys whose events can change its holds before or after the erasure.
 // The result is complete once Histories has all of them.
 func (c *ErasureComparison) ListDependencies(key string) []string {
-	keys, isListed := []string{key}, map[string]bool{key: true}
+	return c.addAncestors([]string{key})
+}
+
+// ListRemainingOwners returns the keys whose holds a further erasure, after the planned one, can give to or take from key or its contents.
+// It is empty if no packing or emptying of key remains. The result is complete once Histories has all of them.
+func (c *ErasureComparison) ListRemainingOwners(key string) []string {
+	var keys []string
+	for _, history := range c.Histories[key] {
+		keys = append(keys, history.listRemainingOwners(key)...)
+	}
+	slices.Sort(keys)
+	return c.addAncestors(slices.Compact(keys))
+}
+
+// addAncestors appends to the distinct keys their listPossibleParents, recursively.
+func (c *ErasureComparison) addAncestors(keys []string) []string {
+	isListed := map[string]bool{}
+	for _, key := range keys {
+		isListed[key] = true
+	}
 	for index := 0; index < len(keys); index++ {
 		for _, parentKey := range c.listPossibleParents(keys[index]) {
 			if !isListed[parentKey] {

@@ -116,6 +116,22 @@ func (h *History) HasParentEvent() bool {
 	})
 }
 
+// listRemainingOwners returns the parent of each packing that the planned erasure leaves, even if that is ended or withdrawn.
+// For a remaining emptying, it returns link, which is the normalized key.
+func (h *History) listRemainingOwners(link string) (keys []string) {
+	for _, event := range h.events {
+		if event.Position < h.getKeyErasure() || h.IsPlanned(entry.Target{KeyHash: h.KeyHash, Position: event.Position, Index: event.Index}) {
+			continue
+		}
+		if facts, _ := epcis.ParseFacts(event.Key, event.Payload); facts.UnpacksAll {
+			keys = append(keys, link)
+		} else if facts.Packing == epcis.Packed {
+			keys = append(keys, facts.Container)
+		}
+	}
+	return keys
+}
+
 // getKeyErasure returns the position of the planned erasure of the whole key, or 0.
 func (h *History) getKeyErasure() uint64 { return h.targets[entry.Target{KeyHash: h.KeyHash}] }
 
