@@ -3,6 +3,7 @@ package erasure
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -136,10 +138,12 @@ func TestBulkErasureBesideAHoldFailsNoConditionOfItsOwn(t *testing.T) {
 	cluster.MustRun(lines.String()+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
 	// Each item keeps a packing, so each tombstone watches all others.
 	request := client.ErasureRequest{Shards: []entry.ShardName{portShard}}
-	for _, record := range listRecords(t, cluster, client.Query{Key: []byte("tote")}) {
-		for index, event := range record.Entry.Events {
-			if string(event.Key) != "tote" && strings.Contains(string(event.Payload), "OBSERVE") {
-				request.Events = append(request.Events, client.EventReference{Position: record.Position, Index: &index})
+	for part := range slices.Chunk(keys, proof.MaxSelectorKeys) {
+		for _, record := range listRecords(t, cluster, client.Query{Keys: part}) {
+			for index, event := range record.Entry.Events {
+				if string(event.Key) != "tote" && strings.Contains(string(event.Payload), "OBSERVE") {
+					request.Events = append(request.Events, client.EventReference{Position: record.Position, Index: &index})
+				}
 			}
 		}
 	}
