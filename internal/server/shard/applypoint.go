@@ -58,6 +58,8 @@ func (s *Runner) SyncHead() error {
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
+	// A new head is announced before it marks the store as dirty.
+	s.syncs.markDirty()
 	return s.syncs.syncNow()
 }
 

@@ -88,3 +88,14 @@ func TestSmallSyncsOfAllShardsShareOneRateUnlessUrgent(t *testing.T) {
 		}
 	})
 }
+
+// A head is announced before it marks the store as dirty.
+func TestSyncHeadStoresAHeadThatHasNotMarkedTheStoreYet(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		var target fakeSyncTarget
+		runner := &Runner{ctx: t.Context(), syncs: target.startScheduler(t)}
+		if err := runner.SyncHead(); err != nil || target.syncCount.Load() != 1 {
+			t.Errorf("SyncHead returned %v after %d syncs, expected 1", err, target.syncCount.Load())
+		}
+	})
+}
