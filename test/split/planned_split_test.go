@@ -1,7 +1,8 @@
 package split
 
 import (
-	"fmt"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -52,10 +53,15 @@ func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
 	f.configureRegistry(creation, plan)
 	f.MustRun(harness.FormatEvents("country", 1), "append", string(country))
 	var err error
-	if result := f.Run(harness.FormatEvents("port", 1), "append", string(port), "--timeout", "3s"); result.ExitCode != 0 {
-		err = fmt.Errorf("the port's writer gets no receipt: %s", result)
-	}
-	testutil.ExpectFailure(t, "the port's writer gets no receipt", err)
+	// On a busy machine, an attempt can end before any replica has answered.
+	harness.WaitUntil(t, "the port's writer gets an answer", func() bool {
+		result := f.Run(harness.FormatEvents("port", 1), "append", string(port), "--timeout", "3s")
+		if err = nil; result.ExitCode != 0 {
+			err = errors.New(result.Stdout)
+		}
+		return err == nil || strings.Contains(result.Stdout, string(entry.CodeNotReady))
+	})
+	testutil.ExpectFailure(t, string(entry.CodeNotReady), err)
 	f.MustStart(f.Nodes[2])
 	f.waitUntilOpen()
 	f.requireSavedIn(port, f.openWriter(f.Client))
