@@ -47,8 +47,8 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	if err := s.checkSalvagedRecords(snapshot.Point.Position); err != nil {
 		return err
 	}
-	if !s.admitIntoReserve(0) {
-		return errNoSpaceToCatchUp
+	if err := s.waitForBudget(0); err != nil {
+		return err
 	}
 	state, err := s.takeCatchUpState(snapshot.Point.Position)
 	if err != nil {
@@ -186,8 +186,8 @@ func (s *Runner) storeFetched(verified batch.Verified) error {
 	if err := s.store.CheckWritable(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(verified.GetRecords(), func(record batch.Record) bool { return !s.admitIntoReserve(len(record.Data)) }) {
-		return errNoSpaceToCatchUp
+	if err := s.admitFetched(verified.GetRecords(), s.store.GetPosition()); err != nil {
+		return err
 	}
 	if err := s.checkFetchedHeads(verified.GetRecords()); err != nil {
 		return err

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 type spaceBudget struct {
 	mutex          sync.Mutex
 	isBelowReserve bool
+	// isFinal is set while the disk is too full for a renewal.
+	isFinal        bool
 	remainingBytes int64
 	// usedBytes holds what each shard has taken since the budget was last renewed. It is nil before the first time.
 	usedBytes map[entry.ShardName]int64
@@ -53,6 +57,12 @@ func (b *spaceBudget) takeBytes(name entry.ShardName, byteCount int64) bool {
 	return true
 }
 
+func (b *spaceBudget) isRenewable() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.isFinal
+}
+
 // SetFreeBytes sets how many more bytes of entries the node's followers store.
 // The first call must precede Open.
 func (e *Environment) SetFreeBytes(freeBytes int64, isBelowReserve bool) {
@@ -60,7 +70,8 @@ func (e *Environment) SetFreeBytes(freeBytes int64, isBelowReserve bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	wasBelowReserve := b.isBelowReserve
-	if b.isBelowReserve = isBelowReserve; freeBytes > minFreeBytes || !isBelowReserve || !wasBelowReserve {
+	b.isBelowReserve, b.isFinal = isBelowReserve, isBelowReserve && freeBytes <= minFreeBytes
+	if !b.isFinal || !wasBelowReserve {
 		b.remainingBytes, b.usedBytes = max(freeBytes-minFreeBytes, 0)/diskBytesPerEntryByte+finalEntryBytes, map[entry.ShardName]int64{}
 	} else {
 		b.remainingBytes = min(b.remainingBytes, finalEntryBytes)
@@ -79,6 +90,31 @@ func (s *Runner) admitMessage(data []byte) bool {
 // admitIntoReserve reports whether the replica has room for byteCount bytes of the leader's entries.
 func (s *Runner) admitIntoReserve(byteCount int) bool {
 	return s.name.IsRegistry() || s.status.Load().IsLeader || s.env.followerSpace.takeBytes(s.name, int64(byteCount))
+}
+
+// waitForBudget admits byteCount bytes of a catch-up, after a renewal of the budget if necessary. It fails if the disk is too full for one.
+func (s *Runner) waitForBudget(byteCount int) error {
+	for !s.admitIntoReserve(byteCount) {
+		if !s.env.followerSpace.isRenewable() {
+			return errNoSpaceToCatchUp
+		}
+		if !wait.Sleep(s.ctx, spacePollInterval) {
+			return s.ctx.Err()
+		}
+	}
+	return nil
+}
+
+// admitFetched is waitForBudget for each of records after storedPosition. A repeated catch-up fetches the earlier ones again.
+func (s *Runner) admitFetched(records []batch.Record, storedPosition uint64) error {
+	for i := range records {
+		if records[i].Position > storedPosition {
+			if err := s.waitForBudget(len(records[i].Data)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // checkSpace fails if this node is at level, or if a voter is and the live others are no majority.
