@@ -368,6 +368,10 @@ func (b *backfill) appendToPrefix(ctx context.Context, records []Record, throttl
 func (b *backfill) joinLogs(ctx context.Context) error {
 	copyRecords := func() error {
 		return b.log.scanRecords(b.prefix.getPosition()+1, b.log.getPosition(), func(records []Record) error {
+			// The records take their space twice until log is removed.
+			if err := b.checkSpace(); err != nil {
+				return err
+			}
 			return b.appendToPrefix(ctx, records, 0)
 		})
 	}
