@@ -47,6 +47,26 @@ func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testi
 	r.MustRun("", "network", "set", "nl", "127.0.0.0/16")
 }
 
+func TestQuarantineThatWasInterruptedAfterTheRemovalOfTheRaftLogIsRepeated(t *testing.T) {
+	t.Parallel()
+	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
+	diverged := r.GetNode("nl-1")
+	quarantine := filepath.Join(diverged.DataDirectory, "storage", "quarantine")
+	// The link prevents the directory's creation, which ends the process between the two steps.
+	testutil.RequireNoError(t, os.Symlink("missing/quarantine", quarantine))
+	r.MustStart(r.Nodes...)
+	harness.WaitUntil(t, "nl-1 has exited", func() bool { return diverged.GetPID() == 0 })
+	testutil.RequireNoError(t, os.Remove(quarantine))
+	r.MustStart(diverged)
+	harness.WaitUntil(t, "nl-1 has quarantined nl/rtm and the registry", func() bool { return len(testutil.Must(filepath.Glob(quarantine+"/*"))) == 2 })
+	if len(listFilesWithText(t, quarantine, "kept-9")) == 0 {
+		t.Error("the quarantine lacks the replica's last event")
+	}
+	testutil.RequireNoError(t, os.RemoveAll(quarantine))
+	r.MustRun("", "status", "--wait")
+	r.requireReceiptsOnEveryNode(1 << 32)
+}
+
 // startDivergedWithFullDisk starts a country whose node nl-1 has diverged, and is below its reserve.
 func startDivergedWithFullDisk(t *testing.T) release {
 	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")

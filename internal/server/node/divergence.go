@@ -26,9 +26,10 @@ type divergence struct {
 }
 
 // checkDivergence fails if hosted votes in a Raft group whose majority has derived other records from the same entries.
-// Its acknowledgements then commit entries whose heads it cannot sign.
+// Its acknowledgements then commit entries whose heads it cannot sign. It also checks a replica whose quarantine was interrupted.
 func (n *Node) checkDivergence(ctx context.Context, hosted *hostedShard) (canQuarantine bool, _ error) {
-	if !hosted.MayHaveDiverged() {
+	isInterrupted := n.isQuarantineInterrupted(hosted)
+	if !isInterrupted && !hosted.MayHaveDiverged() {
 		return false, nil
 	}
 	name, replicas := hosted.GetName(), n.registry.GetVersion().ListReplicaNodes(hosted.GetName())
@@ -41,7 +42,7 @@ func (n *Node) checkDivergence(ctx context.Context, hosted *hostedShard) (canQua
 	for _, peer := range livePeers {
 		status := findShardStatus(n.fetchStatusWithin(ctx, peer, &api.GetStatusRequest{Shards: []string{string(name)}}, chainHashTimeout), name)
 		// Epochs order the histories of different groups, and a majority of abandoned replicas must not displace a recovered one.
-		if status.GetLeader() != "" && status.Epoch >= hosted.GetEpochNumber() && slices.Contains(status.Voters, n.config.Name) {
+		if status.GetLeader() != "" && status.Epoch >= hosted.GetEpochNumber() && (isInterrupted || slices.Contains(status.Voters, n.config.Name)) {
 			peers = append(peers, peerHistory{peer, status})
 		}
 	}
@@ -56,6 +57,13 @@ func (n *Node) checkDivergence(ctx context.Context, hosted *hostedShard) (canQua
 		return false, nil
 	}
 	return found.isIntact, fmt.Errorf("the replica of %s on node %s has another chain hash at position %d than nodes %v", name, n.config.Name, found.position, found.nodeNames)
+}
+
+// isQuarantineInterrupted reports whether hosted, a current replica, has left its Raft group for a quarantine, but still has its records.
+func (n *Node) isQuarantineInterrupted(hosted *hostedShard) bool {
+	_, isInGroup := hosted.GetGroupEpochNumber()
+	definition, _ := n.registry.GetVersion().GetShard(hosted.GetName())
+	return !isInGroup && definition.HasReplicaOn(n.env.Self) && hosted.GetStore().IsMarkedDiverged()
 }
 
 // findDivergence returns nil unless requiredCount peers share a chain hash that differs from this replica's, at a position

@@ -96,6 +96,13 @@ func (f *registryFollower) quarantineShards(ctx context.Context) error {
 		}
 		reason, listedName := "a recovery abandoned records of the replica", hosted.GetName()
 		if hosted.hasDiverged.Load() {
+			// The replica loses its vote before its records move. If that move fails, only the marker makes checkDivergence find it again.
+			if err := hosted.GetStore().MarkDiverged(); errors.Is(err, storage.ErrNoSpace) {
+				hosted.needsQuarantine.Store(false)
+				continue
+			} else if err != nil {
+				return err
+			}
 			// No operator has accepted the loss of these records, so those of a registry are reported too.
 			if reason = "a majority contradicts the records of the replica"; listedName.IsRegistry() {
 				listedName = registrycopy.ForkedCopyName
