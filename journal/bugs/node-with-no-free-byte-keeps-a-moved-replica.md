@@ -19,3 +19,5 @@ The last step came from a first version of the test, in which all the replica's 
 **Tests.** `TestNodeWithZeroBytesFreeDeletesAReplicaThatHasMoved`, `TestFollowersAboveTheReserveStoreNoMoreThanFitsBetweenTwoDiskChecks`. With only the last three rows, a run on real processes reached 0 bytes and had its space again 11 s after the move.
 
 **Cost.** Followers store at most a third of the free space above 48 MiB, plus 8 MiB, in each 250 ms: 300 MiB/s at the default reserve. Each Raft message takes one more mutex.
+
+**Still open.** The state without a ballast has the expected failure `TestRemovalOfAGroupFreesItsFilesWithZeroBytesFree`. A fix must let the log drop files before the removal record is durable, which changes what its recovery may assume.
