@@ -25,7 +25,8 @@ func TestRemovalOfAGroupFreesItsFilesWithZeroBytesFree(t *testing.T) {
 		for write := range uint64(groupBytes / len(record)) {
 			appendDurably(group, write+1, record)
 		}
-		defer os.Remove(testutil.FillDisk(t, directory))
+		filler := testutil.FillDisk(t, directory)
+		defer func() { d.requireNoError(os.Remove(filler)) }()
 		// These exceed all that the log can have allocated.
 		for write := range uint64((diskBytes - groupBytes) / len(record)) {
 			group.Append([][][]byte{{record}}, uint64(groupBytes/len(record))+write+1, func() {})
