@@ -56,7 +56,7 @@ func (c *Client) isGrantUnpinned(ctx context.Context, shard, forPort entry.Shard
 	if err != nil || len(c.listRequestPins(state, shard, query)) == 0 {
 		return false, err
 	}
-	areUnpinned, err := callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (bool, error) {
+	checkGrant := func(ctx context.Context, endpoint Endpoint) (bool, error) {
 		state, err := c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 		if entry.GetCode(err) == entry.CodeMoved {
 			return false, nil // The shard saves no more entries of the port.
@@ -68,7 +68,12 @@ func (c *Client) isGrantUnpinned(ctx context.Context, shard, forPort entry.Shard
 			next.setStream(first.Stream)
 			return grant.Position == first.Grant && grant.IsUnaccepted && next.firstSequence <= first.Sequence
 		}), nil
-	}, func(a, b bool) bool { return a == b })
+	}
+	// One replica suffices to use a grant, as when it was selected. Only signing again, which could double first, needs a majority.
+	if isUnpinned, err := callOneReplica(ctx, c, shard, checkGrant); err != nil || !isUnpinned {
+		return false, err
+	}
+	areUnpinned, err := callMajority(ctx, c, shard, checkGrant, func(a, b bool) bool { return a == b })
 	return err == nil && areUnpinned[0], err
 }
 

@@ -106,3 +106,16 @@ func TestOutboxDoesNotUseAnUnpinnedGrantAtItsGrantsPosition(t *testing.T) {
 	f.requireUploaded(outbox, payloads...)
 	requireEqual(t, "subject", f.Log.GetVerdict(f.Log.GetPosition()).Subject, "scanner")
 }
+
+func TestPinnedWriterSavesThroughTheOnlyReachableReplica(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		writer := f.newPinnedClient().NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		testutil.RequireNoError(t, writer.Connect(t.Context()))
+		for _, node := range f.Nodes[1:] {
+			node.SetBehavior(fakecluster.Behavior{IsDown: true})
+		}
+		time.Sleep(time.Second)
+		f.requireReceipt(appendAll(t, writer, "p")[0], "p")
+	})
+}
