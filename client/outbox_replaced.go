@@ -17,6 +17,7 @@ func isReplaced(tx *bbolt.Tx, id []byte) bool {
 }
 
 // MarkReplaced records that the entry with correctionID replaces those of ids that were saved, and first queued before it.
+// Until its first result, it also replaces queued ones, which are still uploaded.
 // GetOrderGroup then makes no entry wait for them after a restore, unless they are enqueued again.
 func (o *Outbox) MarkReplaced(correctionID []byte, ids [][]byte) error {
 	if err := o.runReadTransaction(func(tx *bbolt.Tx) error {
@@ -29,7 +30,8 @@ func (o *Outbox) MarkReplaced(correctionID []byte, ids [][]byte) error {
 		ids = slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool {
 			// GetResult and Enqueue report a damaged record.
 			record, _ := decodeOutboxRecord(id, records.Get(id))
-			return record.position == 0 || record.getFormerOrder() > correctionOrder || isReplaced(tx, id)
+			isQueuedEarlier := record.outcome == Unknown && correctionOrder == math.MaxUint64
+			return record.position == 0 && !isQueuedEarlier || record.getFormerOrder() > correctionOrder || isReplaced(tx, id)
 		})
 		return err
 	}); err != nil {

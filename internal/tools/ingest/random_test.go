@@ -106,6 +106,10 @@ func (d *randomDevice) takeStep() {
 	case choice == 4 && group != 0:
 		index, correction := 1+d.random.IntN(len(*input)-1), d.createLines(1, group)
 		(*input)[index].isReplaced, (*input)[index] = true, correction[0]
+		// Some corrections merge the last two lines.
+		if last := len(*input) - 1; index == last-1 && d.random.IntN(2) == 0 {
+			(*input)[last].isReplaced, *input = true, (*input)[:last]
+		}
 		d.runAppend(*input, correction, faults)
 	case choice < 9:
 		faults.isDiskFull = isDiskFull

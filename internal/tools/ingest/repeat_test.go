@@ -3,6 +3,7 @@ package ingest
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
@@ -144,6 +145,17 @@ func TestOfflineRepeatWaitsForTheLostLinesOfAnEarlierInput(t *testing.T) {
 				t.Errorf("input %q has failed", input)
 			}
 			f.requireLog(expected)
+			// The outbox has no copy of scan3. Its repeat must append it exactly once, also after --skip-lost.
+			f.options.SkipsLostEntries = false
+			for range 2 {
+				if f.appendLines(f.writer, AssumeRepeat, "scan3").hasFailure {
+					t.Error("the repeat of scan3 has failed")
+				}
+			}
+			if skipsLost {
+				expected += " scan3"
+			}
+			f.requireLog(expected)
 		})
 	}
 }
@@ -176,6 +188,7 @@ func TestCorrectedInputIsRepeatedAfterARestore(t *testing.T) {
 		"scan1 scan2 scan3 scan4":    "scan1 scan2 scan4 scan3",
 		"scan1 scan3 scan4":          "scan1 scan4 scan3",
 		"scan1 scan2 scanTypo scan5": "scan1 scan2 scanTypo scan5",
+		"scan1 scan2 scan3":          "scan1 scan2 scan3",
 		"scan1 scan2 scan4 scan5":    "scan1 scan2 scan4 scan5",
 	} {
 		for _, correction := range []string{"before the restore", "after it", "before an offline repeat"} {
@@ -243,4 +256,47 @@ func TestSupersededLineHasTheResultOfEachHistoryThatARestoreBringsBack(t *testin
 		}
 		f.requireLog(expectedLog)
 	}
+}
+
+// appendWithPauses repeats lines as a pipe that pauses after each.
+func (f *fixture) appendWithPauses(lines string) {
+	options := f.options
+	options.Assumption = AssumeRepeat
+	run := testutil.Must(OpenRun(f.t.Context(), f.writer, options, &runResult{}))
+	testutil.RequireNoError(f.t, run.AppendInput(f.t.Context(), func(yield func(Entry) bool) {
+		for _, input := range f.parseLines(lines) {
+			if !yield(input) {
+				return
+			}
+			time.Sleep(time.Second)
+		}
+	}))
+	testutil.RequireNoError(f.t, run.Close(false))
+}
+
+func TestStreamedRepeatOfACorrectedInputKeepsTheOrder(t *testing.T) {
+	t.Parallel()
+	for corrected, expected := range map[string]string{"scan1 scan3 scan2": "scan1 scan2 scan3", "scan1 scan3": "scan1 scan3"} {
+		testutil.RunBubble(t, func(t *testing.T) {
+			f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+			f.appendLines(f.writer, AssumeNothing, "scan1 scan2")
+			f.appendWithPauses(corrected)
+			f.restoreShard()
+			f.appendWithPauses(corrected)
+			f.requireLog(expected)
+		})
+	}
+}
+
+func TestQueueDoesNotWaitForALineThatWasMergedWhileItWasQueued(t *testing.T) {
+	t.Parallel()
+	testutil.RunBubble(t, func(t *testing.T) {
+		f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+		f.appendLines(f.reader, AssumeNothing, "scan1 scanTypo1 scanTypo2")
+		f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
+		f.requireLog("scan1 scanTypo1 scanTypo2 scan2")
+		f.restoreShard()
+		f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
+		f.requireLog("scan1 scan2")
+	})
 }

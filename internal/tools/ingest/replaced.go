@@ -44,14 +44,25 @@ func (m *matcher) recordID(id []byte, isRepeat bool) (err error) {
 	return err
 }
 
-// markReplacedEntries follows the queuing of a batch.
-func (m *matcher) markReplacedEntries() error {
+// markReplacedEntries follows the queuing of a batch. It waits for the input's end, since any further line may repeat an omitted one.
+func (r *Run) markReplacedEntries() {
+	if !r.matcher.isInputComplete || r.StopReason != 0 {
+		return
+	}
+	if err := r.matcher.markOmittedEntries(); err != nil {
+		r.report.PrintNotice("warning: after a restore, the queue may wait for the lines that this input has replaced: %v", err)
+	}
+}
+
+func (m *matcher) markOmittedEntries() error {
 	var omitted [][]byte
 	for input, ids := range m.omissions.ids {
 		ids = slices.DeleteFunc(ids, func(id []byte) bool { return m.isTaken[maphash.Bytes(m.seed, id)] })
 		m.omissions.ids[input] = ids
+		// A new version also replaces the lines beyond its own end.
+		isWhole := m.omissions.isNewVersion && input == m.input.id
 		for _, id := range ids {
-			if _, count, _ := parseID(id); count <= m.omissions.maxCount && m.isOwnInput(input) {
+			if _, count, _ := parseID(id); isWhole || count <= m.omissions.maxCount && m.isOwnInput(input) {
 				omitted = append(omitted, id)
 			}
 		}

@@ -167,6 +167,11 @@ func (r *Run) AppendInput(ctx context.Context, inputs iter.Seq[Entry]) (err erro
 	case !r.hasInput:
 		err = r.uploadQueue(ctx)
 	case r.matcher.input != nil && r.StopReason == 0:
+		if !r.matcher.isInputComplete {
+			// The input has ended after a pause.
+			r.matcher.isInputComplete = true
+			r.markReplacedEntries()
+		}
 		r.matcher.finishInput()
 	}
 	// This follows the input, which thereby counts as used. The results stand, also if the disk is too full for it.

@@ -64,9 +64,7 @@ func (r *Run) appendEntries(ctx context.Context, entries []client.OutboxEntry) (
 			return nil, err
 		}
 	}
-	if err := r.matcher.markReplacedEntries(); err != nil {
-		r.report.PrintNotice("warning: after a restore, the queue may wait for the lines that this input has replaced: %v", err)
-	}
+	r.markReplacedEntries()
 	results := r.uploadEntries(ctx, entries)
 	r.hasEarlierQueue = false
 	var unconfirmed []client.OutboxEntry
