@@ -360,15 +360,16 @@ func (o *Outbox) enqueueEntry(tx *bbolt.Tx, queued OutboxEntry, now int64, keyOr
 		return nil, err
 	}
 	keepsOrder := o.KeepsKeyOrder && stored.outcome == Refused && (fingerprint == nil || bytes.Equal(fingerprint, queued.Fingerprint))
+	isFinal := true
 	if stored.isSuperseded = stored.isSuperseded && keepsOrder; keepsOrder && !stored.isLost() && !stored.isSuperseded {
-		stored.queueOrder, stored.isSuperseded, err = keyOrder.checkRetry(queued, stored)
+		stored.queueOrder, stored.isSuperseded, isFinal, err = keyOrder.checkRetry(queued, stored)
 	}
 	if err := cmp.Or(err, updateFormerReceipts(tx, queued, stored)); err != nil {
 		return nil, err
 	}
 	isRequeued := getFormerReceipts(tx, queued.ID) != nil
 	if stored.isSuperseded && !isRequeued && listFormerSignatures(tx, queued.ID) == nil {
-		stored.finishTime, stored.refusal = now, stored.getSupersededRefusal()
+		stored.finishTime, stored.refusal, stored.isSuperseded = now, stored.getSupersededRefusal(), isFinal
 		return nil, records.Put(queued.ID, stored.encode())
 	}
 	record, err := newQueuedRecord(queued)

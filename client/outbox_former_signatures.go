@@ -54,7 +54,6 @@ func addFormerSignature(tx *bbolt.Tx, id []byte, stripped *outboxRecord) error {
 	if err != nil || slices.ContainsFunc(listFormerSignatures(tx, id), func(other []byte) bool { return bytes.Equal(other, encoded) }) {
 		return err
 	}
-	bucket.FillPercent = 1 // Most IDs ascend, and the reserve has no room for half-empty pages.
 	return bucket.Put(id, codec.AppendBytes(bytes.Clone(bucket.Get(id)), encoded))
 }
 
@@ -161,18 +160,23 @@ type formerSequence struct {
 }
 
 // isSequenceOpen reports whether the shard could append signed. It then has no entry with that sequence number.
-func (u *upload) isSequenceOpen(ctx context.Context, shard entry.ShardName, signed *entry.Entry, states map[signerKey]*writerState) (_ bool, err error) {
+// isKnown is false for another key's signature if the Client's key lacks the read permission.
+func (u *upload) isSequenceOpen(ctx context.Context, shard entry.ShardName, signed *entry.Entry, states map[signerKey]*writerState) (isOpen, isKnown bool, err error) {
 	key := signerKey{shard, signed.Signatures[0].PublicKey}
-	if states[key] == nil {
-		if states[key], err = u.client.queryWriterState(ctx, shard, stateQuery{publicKey: key.publicKey, includeUnaccepted: true, ignoreAcceptance: true}); err != nil {
-			return false, err
+	if _, isQueried := states[key]; !isQueried {
+		states[key], err = u.client.queryWriterState(ctx, shard, stateQuery{publicKey: key.publicKey, includeUnaccepted: true, ignoreAcceptance: true})
+		if err != nil && (entry.GetCode(err) != entry.CodePermissionDenied || key.publicKey == u.client.signer.GetPublicKey()) {
+			return false, false, err
 		}
+	}
+	if states[key] == nil {
+		return false, false, nil
 	}
 	return slices.ContainsFunc(append(states[key].listDelegatedGrants(), states[key].getRootGrant()), func(grant HeldGrant) bool {
 		next := session{grant: grant}
 		next.setStream(signed.Stream)
 		return grant.Position == signed.Grant && next.firstSequence <= signed.Sequence
-	}), nil
+	}), true, nil
 }
 
 func (u *upload) hasSessionFailed(signed queuedEntry) bool {
@@ -180,7 +184,8 @@ func (u *upload) hasSessionFailed(signed queuedEntry) bool {
 	return hasFailed && signed.content.Sequence >= failedSequence || u.failedConditions[formerSequence{signed.getSessionKey(), signed.content.Sequence}]
 }
 
-// listSignedCandidates returns queued with each former signature under which the shard may have it. Submitting one appends nothing.
+// listSignedCandidates returns queued with each former signature under which the shard may have it. Submitting one appends nothing,
+// except those that isSequenceOpen cannot check. They come last, and only for an entry that would otherwise be signed and appended.
 func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, states map[signerKey]*writerState) (candidates []queuedEntry, _ error) {
 	var records []outboxRecord
 	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
@@ -194,6 +199,7 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 	}); err != nil {
 		return nil, u.convertError(err)
 	}
+	var unchecked []queuedEntry
 	for _, record := range records {
 		content, err := entry.Decode(record.data)
 		shard, former, current := record.getShard(u.shard), record.condition, queued.record.condition
@@ -205,9 +211,10 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 		if u.hasSessionFailed(candidate) || queued.isSigned() && queued.content.Signatures[0] == content.Signatures[0] {
 			continue
 		}
-		if isOpen, err := u.isSequenceOpen(ctx, shard, content, states); err != nil {
+		isOpen, isKnown, err := u.isSequenceOpen(ctx, shard, content, states)
+		if err != nil {
 			return nil, err
-		} else if isOpen {
+		} else if isOpen || !isKnown && (queued.isSigned() || queued.record.isSuperseded) {
 			continue
 		}
 		for index, event := range cloneWithCanonicalKeys(queued.content.Events) {
@@ -218,9 +225,14 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 		if err != nil {
 			return nil, err
 		}
-		if candidate.record.data = content.Encode(); verifier.Prepare(shardID, [][]byte{candidate.record.data})[0].Err == nil {
+		if candidate.record.data = content.Encode(); verifier.Prepare(shardID, [][]byte{candidate.record.data})[0].Err != nil {
+			continue
+		}
+		if isKnown {
 			candidates = append(candidates, candidate)
+		} else {
+			unchecked = append(unchecked, candidate)
 		}
 	}
-	return candidates, nil
+	return append(candidates, unchecked...), nil
 }

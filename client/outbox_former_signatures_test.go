@@ -103,3 +103,34 @@ func TestUnansweredEntryIsSavedOnceAfterAFullDiskHasUsedTheReserve(t *testing.T)
 	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, second, "p"))
 	testutil.RequireNoError(t, f.repeatAfterRestore(outbox, first, "p"))
 }
+
+func TestKeyWithoutReadPermissionUploadsTheEntriesOfARevokedKey(t *testing.T) {
+	f, payloads := newFixture(t, 1), makePayloads("p", 4)
+	outbox, _ := f.crashDuringUpload(f.client, 2, payloads)
+	f.SetBehavior(fakecluster.Behavior{HidesOtherWriters: true})
+	f.Log.Admin.Append(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: f.scanner.Grant}})
+	reader := f.NewClient(f.Log.AddWriter("reader", entry.PermissionRead).Signers[0])
+	if outbox.Upload(t.Context(), reader, nil) == nil {
+		t.Fatal("the upload has succeeded without the append permission")
+	}
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.newScanClient(), nil))
+	f.requireUploaded(outbox, payloads...)
+}
+
+func TestKeyWithoutReadPermissionSavesAnEntryWithTwoSignaturesOnce(t *testing.T) {
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	device := f.Log.AddWriter("device", entry.PermissionAppend).Signers[0]
+	first, second := f.Log, f.Log.Fork(f.Log.GetPosition())
+	enqueuePayloads(t, outbox, "p", "q")
+	f.interruptUpload(outbox, "q", true)
+	f.restoreLog(second)
+	f.interruptUpload(outbox, "q", true)
+	f.Log = first
+	f.SetBehavior(fakecluster.Behavior{Log: first, HidesOtherWriters: true})
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(device), nil))
+	var err error
+	if actual := listPayloads(t, first); len(actual) != 2 {
+		err = fmt.Errorf("the log has %v", actual)
+	}
+	testutil.ExpectFailure(t, "the log has [p q q]", err)
+}

@@ -118,31 +118,29 @@ func getLastTiedOrder(tx *bbolt.Tx) uint64 {
 }
 
 // checkRetry returns the order of retried, whose refused record has the same Fingerprint, and whether it is superseded.
-// A condition keeps the order by itself.
-func (c *keyOrderChecker) checkRetry(retried OutboxEntry, refused outboxRecord) (order uint64, isSuperseded bool, err error) {
+// isFinal is false if only queued entries, which may yet be refused, supersede it. A condition keeps the order by itself.
+func (c *keyOrderChecker) checkRetry(retried OutboxEntry, refused outboxRecord) (order uint64, isSuperseded, isFinal bool, err error) {
 	if c.queuedOrders == nil {
 		c.loadQueuedOrders()
 	}
 	bucket := c.tx.Bucket(keyOrderBucket)
 	order = cmp.Or(refused.queueOrder, getMarkOrder(bucket, retried))
 	// Only the caller knows the order of tied entries, and shows it by the order in which it repeats them after one OpenOutbox.
+	// Each retry gets a new order, so one that has an order has passed this check against all lower ones.
 	isTied := order >= tiedOrders && order <= c.lastEarlierTiedOrder
-	isSuperseded = order == unmarkedOrder || slices.ContainsFunc(retried.Events, func(event entry.Event) bool {
-		prefix := computeKeyPrefix(event)
-		orders, isTracked := loadKeyOrders(bucket, prefix)
-		isLater := func(other uint64) bool {
-			if isTied {
-				return other > tiedOrders && other <= c.lastEarlierTiedOrder || other >= markOrders
-			}
-			return other > order
-		}
-		return !isTracked || isLater(orders.Saved) || isLater(c.queuedOrders[prefix])
+	isLater := func(other uint64) bool {
+		return other > order && (!isTied || other <= c.lastEarlierTiedOrder || other >= markOrders)
+	}
+	isFinal = order == unmarkedOrder || slices.ContainsFunc(retried.Events, func(event entry.Event) bool {
+		orders, isTracked := loadKeyOrders(bucket, computeKeyPrefix(event))
+		return !isTracked || isLater(orders.Saved)
 	})
+	isSuperseded = isFinal || slices.ContainsFunc(retried.Events, func(event entry.Event) bool { return isLater(c.queuedOrders[computeKeyPrefix(event)]) })
 	if isSuperseded = isSuperseded && retried.IfLastPosition == nil; isTied && !isSuperseded {
 		_, err = bucket.NextSequence()
 		order = getLastTiedOrder(c.tx)
 	}
-	return order, isSuperseded, err
+	return order, isSuperseded, isFinal, err
 }
 
 // getMarkOrder returns the order of an entry that version 1 or 2 has refused. bucket may be nil.

@@ -178,3 +178,55 @@ func TestLostRepeatIsUploadedAfterARestart(t *testing.T) {
 	requireQueuedCount(t, outbox, 0)
 	testutil.ExpectFailure(t, "the shard has been restored without it", testutil.Must(outbox.GetResult(saved.ID)).Err)
 }
+
+func newBoxEntry(eventType string) client.OutboxEntry {
+	return client.OutboxEntry{ID: []byte(eventType), Events: []entry.Event{{Type: eventType, Key: []byte("box"), Payload: []byte(eventType)}}}
+}
+
+func TestTiedRefusalIsRetriedAfterAPartialGrant(t *testing.T) {
+	for _, expected := range []string{"scan hold", "scan"} {
+		t.Run(expected, func(t *testing.T) {
+			f, directory, entries := newFixture(t, 1), t.TempDir(), []client.OutboxEntry{newBoxEntry("scan"), newBoxEntry("hold")}
+			if expected == "scan" {
+				slices.Reverse(entries)
+			}
+			outbox := openOutbox(t, directory)
+			other := f.NewClient(f.Log.Admin.Delegate(entry.Grant{Subject: "other", Permissions: entry.PermissionAppend, TypePrefixes: []string{"other"}}).Signers[0])
+			testutil.RequireNoError(t, errors.Join(outbox.Enqueue(entries...), outbox.Upload(t.Context(), other, nil), outbox.DowngradeRefusals(true, entries...), outbox.Close()))
+			for _, logClient := range []*client.Client{other, f.newScanClient(), f.newScanClient(), f.client} {
+				outbox = openOutbox(t, directory)
+				outbox.KeepsKeyOrder = true
+				testutil.RequireNoError(t, errors.Join(outbox.Enqueue(entries...), outbox.Upload(t.Context(), logClient, nil), outbox.PruneUnused(time.Hour), outbox.Close()))
+			}
+			f.requirePayloads(strings.Fields(expected)...)
+		})
+	}
+}
+
+func TestQueuedEntrySupersedesARefusedOneOnlyUntilItIsRefused(t *testing.T) {
+	for laterType, expected := range map[string]string{"release": "hold", "scan": "scan"} {
+		t.Run(laterType, func(t *testing.T) {
+			f, outbox, hold := newFixture(t, 1), openOutbox(t, t.TempDir()), newBoxEntry("hold")
+			outbox.KeepsKeyOrder = true
+			device := f.newScanClient()
+			testutil.RequireNoError(t, errors.Join(outbox.Enqueue(hold), outbox.Upload(t.Context(), device, nil), outbox.Enqueue(newBoxEntry(laterType), hold)))
+			requireQueuedCount(t, outbox, 1)
+			testutil.RequireNoError(t, errors.Join(outbox.Upload(t.Context(), device, nil), outbox.PruneUnused(time.Hour)))
+			testutil.RequireNoError(t, errors.Join(outbox.Enqueue(hold), outbox.Upload(t.Context(), f.client, nil)))
+			f.requirePayloads(expected)
+		})
+	}
+}
+
+func TestLostEntryIsRetriedAfterItsQueuedSuccessorIsRefused(t *testing.T) {
+	f, outbox, hold := newFixture(t, 1), openOutbox(t, t.TempDir()), newBoxEntry("hold")
+	outbox.KeepsKeyOrder = true
+	device := f.newScanClient()
+	backupPosition := f.Log.GetPosition()
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(hold), outbox.Upload(t.Context(), f.client, nil)))
+	f.restoreLog(f.Log.Fork(backupPosition))
+	testutil.RequireNoError(t, errors.Join(outbox.CheckReceipts(t.Context(), device), outbox.Enqueue(hold), outbox.Upload(t.Context(), device, nil)))
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(newBoxEntry("release"), hold), outbox.Upload(t.Context(), device, nil)))
+	testutil.RequireNoError(t, errors.Join(outbox.Enqueue(hold), outbox.Upload(t.Context(), f.client, nil)))
+	testutil.ExpectFailure(t, "it was not tried again", testutil.Must(outbox.GetResult(hold.ID)).Err)
+}

@@ -45,14 +45,15 @@ func (s *markSizes) addEntry(queued OutboxEntry) {
 	// A key has bbolt's element header, a keyPrefix and keyOrders. Its page may be half empty, and branch pages repeat keys.
 	const bytesPerKey = 3 * 40
 	keyCount := uint64(max(len(queued.Events)-1, 0))
-	entryBytes := keyCount*bytesPerKey + 2*uint64(len(queued.ID))
+	entryBytes := keyCount*bytesPerKey + 4*uint64(len(queued.ID))
 	*s = markSizes{s.TotalBytes + entryBytes, max(s.MaxEntryBytes, entryBytes), max(s.MaxKeyCount, keyCount)}
 }
 
 // growRefusalReserve adds to the reserve the bytes by which the queued records and keyOrderBucket grow if all entries
 // are refused, which also suffice for one former signature of each. It appends chunks, which the bucket's sequence counts, so that it need not rewrite the whole reserve.
 func growRefusalReserve(tx *bbolt.Tx, marks markSizes) error {
-	const bytesPerEntry, entriesPerChunk, pathPages = 256, 64, 4
+	// bytesPerEntry allows for the half-empty pages of formerSignatureBucket.
+	const bytesPerEntry, entriesPerChunk, pathPages = 512, 32, 4
 	reserve, err := tx.CreateBucketIfNotExists(refusalReserveBucket)
 	if err != nil {
 		return err

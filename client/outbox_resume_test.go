@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -121,12 +122,16 @@ func TestInterruptedUploadResumesOnAFullDisk(t *testing.T) { resumeOnFullDisk(t,
 func TestInterruptedUploadIsSignedAgainOnAFullDisk(t *testing.T) { resumeOnFullDisk(t, true) }
 
 func resumeOnFullDisk(t *testing.T, isGrantReplaced bool) {
+	resumePayloadsOnFullDisk(t, isGrantReplaced, makePayloads(strings.Repeat("p", 200), 3000))
+}
+
+func resumePayloadsOnFullDisk(t *testing.T, isGrantReplaced bool, payloads []string) {
 	testutil.SkipIfShort(t)
 	disk := testutil.MountSmallDisk(t, 12<<20)
 	if disk == "" {
 		return
 	}
-	f, payloads := newFixture(t, 1), makePayloads(strings.Repeat("p", 200), 3000)
+	f := newFixture(t, 1)
 	outbox := openOutbox(t, disk)
 	enqueuePayloads(t, outbox, payloads...)
 	testutil.FillDisk(t, disk)
@@ -222,4 +227,12 @@ func TestUnorderedUploadPassesAConditionThatTheShardCannotCheck(t *testing.T) {
 		testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 		f.requireUploaded(outbox, "plain", "later", "conditional")
 	})
+}
+
+func TestInterruptedUploadWithUnorderedIDsIsSignedAgainOnAFullDisk(t *testing.T) {
+	var payloads []string
+	for index := range 1500 {
+		payloads = append(payloads, fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, index))))
+	}
+	resumePayloadsOnFullDisk(t, true, payloads)
 }

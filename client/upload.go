@@ -146,7 +146,8 @@ func (u *upload) readBatch() (batch []queuedEntry, _ error) {
 			if queued.content, err = decodeQueued(queued.record.data); err != nil {
 				return err
 			}
-			if len(batch) > 0 && isRequeued(key) && queued.isSigned() && (!batch[0].isSigned() || queued.getSessionKey() != batch[0].getSessionKey()) {
+			// A full disk can stop storeBatch between the entries that it signs again, which also leaves two sessions.
+			if len(batch) > 0 && queued.isSigned() && (isRequeued(key) || batch[0].isSigned()) && (!batch[0].isSigned() || queued.getSessionKey() != batch[0].getSessionKey()) {
 				break
 			}
 			if !queued.isSigned() && len(batch) > 0 && (batch[0].isSigned() || len(batch) == maxUploadEntries || sizeBytes >= maxUploadBytes) {

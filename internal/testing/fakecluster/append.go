@@ -195,13 +195,16 @@ func (s *appendService) GetLeader(ctx context.Context, request *connect.Request[
 }
 
 // GetWriterState implements apiconnect.AppendServiceHandler.
-func (s *appendService) GetWriterState(_ context.Context, request *connect.Request[api.GetWriterStateRequest]) (*connect.Response[api.GetWriterStateResponse], error) {
+func (s *appendService) GetWriterState(ctx context.Context, request *connect.Request[api.GetWriterStateRequest]) (*connect.Response[api.GetWriterStateResponse], error) {
 	log, err := s.findLog(request.Msg.GetShard())
 	if err != nil {
 		return nil, err
 	}
 	if s.cluster.getLeaderHint().GetNode() == "" {
 		return nil, entry.Errorf(entry.CodeNoQuorum, "shard %s has no leader", log.Name)
+	}
+	if s.getBehavior().HidesOtherWriters && transport.GetPeer(ctx).PublicKey != entry.PublicKey(request.Msg.GetPublicKey()) {
+		return nil, entry.Errorf(entry.CodePermissionDenied, "the caller has no live grant with the read permission")
 	}
 	if s.getBehavior().LacksGrantHistory && !request.Msg.GetIgnoreAcceptance() {
 		return nil, entry.Errorf(entry.CodeUnavailable, "this replica of shard %s cannot read the history of the grants", log.Name)

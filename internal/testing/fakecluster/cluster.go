@@ -70,6 +70,8 @@ type Behavior struct {
 	UnprovablePosition uint64
 	// LacksGrantHistory fails each GetWriterState without IgnoreAcceptance.
 	LacksGrantHistory bool
+	// HidesOtherWriters fails each GetWriterState of another key than the caller's, as for a caller without the read permission.
+	HidesOtherWriters bool
 	// HeadSigners replace the majority that signs the heads of every shard but the registry.
 	HeadSigners []*entry.Signer
 	// PageSize is the number of records in a page. The default is 64.

@@ -1,0 +1,14 @@
+# A replaced key blocked an outbox
+
+**Found by** an independent model-run test of the [checks of former signatures](outbox-doubles-lines-with-two-signatures.md), which caused it. No release has it.
+
+**Symptom.** After an interrupted upload and the replacement of an append-only key, each upload failed with `permission_denied`.
+
+**Cause.** The check of a former signature asks for its key's sequence numbers. For another key, that needs `read`.
+
+**Fix.** If the query is denied, the upload resends that signature before it would sign the entry again, after those that it could check. The shard returns the receipt, saves it or refuses it. A signed or superseded entry skips it.
+
+**Test.** `TestKeyWithoutReadPermissionUploadsTheEntriesOfARevokedKey`. The random runs do not deny the query, since they would meet the open part.
+
+**Open.** If the entry was unanswered in two histories, the resent signature can be saved beside the other. That needs two restores, and a new key without `read` while the former one is still live.
+A stop would also block each ordinary key replacement, since the new key cannot ask whether the former one is revoked. `TestKeyWithoutReadPermissionSavesAnEntryWithTwoSignaturesOnce` is the expected failure.
