@@ -93,13 +93,17 @@ func newMemberError(name string, value gjson.Result, expected string) error {
 // minDeclarationYear excludes the Unix epoch in any time zone, and all earlier default times.
 const minDeclarationYear = 1971
 
+// mayFailCheck reports whether payload has an escape or, in any case, a name or type that checkPayload needs for a refusal.
+func mayFailCheck(payload []byte) bool {
+	lowerCase := bytes.ToLower(payload)
+	return slices.ContainsFunc([]string{"eventtime", "holder", "errordeclaration", "bizstep", "ationevent", `\u`}, func(fragment string) bool {
+		return bytes.Contains(lowerCase, []byte(fragment))
+	})
+}
+
 func checkPayload(logType string, payload []byte) error {
-	var object gjson.Result
-	// Each payload that the rules read has one of these in a member's name.
-	if !slices.ContainsFunc([]string{"Time", "lder", "tID", "EPCs", "List", "Decl"}, func(fragment string) (isObject bool) {
-		object, isObject = jsonscan.ParseObject(payload, fragment)
-		return isObject
-	}) {
+	object, isObject := jsonscan.ParseObject(payload, "")
+	if !isObject || !mayFailCheck(payload) {
 		return nil
 	}
 	event := mapMembers(object)

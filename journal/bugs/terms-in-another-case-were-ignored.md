@@ -10,4 +10,7 @@
 
 **Tests.** The shared vectors, in `TestCheckOfEventsMatchesTheSharedVectors` and `payload.test.ts`.
 
+**A later test** found that Go still saved a payload whose names are all in lower case, such as `parentid` and `eventtime`. A filter before the check sought parts of the exact names.
+It now ignores case, and the vectors have such payloads. Each JSON object is therefore validated and copied once.
+
 **Cost.** Such a payload gets `invalid_argument`.
