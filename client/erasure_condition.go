@@ -21,13 +21,13 @@ func (h *holdCheck) planTombstones(ctx context.Context, shard entry.ShardName, t
 
 // newTombstones is entry.NewTombstones with the result of newCondition. It halves a tombstone that would watch too many keys.
 func (h *holdCheck) newTombstones(ctx context.Context, shard entry.ShardName, targets []entry.Target, position uint64, report holdReport) (tombstones []entry.Entry, _ error) {
-	for parts := slices.Collect(slices.Chunk(targets, entry.MaxTargets)); len(parts) > 0; {
+	for parts := splitTargets(targets, entry.MaxTargets); len(parts) > 0; {
 		part := parts[0]
 		condition, err := h.newCondition(ctx, shard, part, position, report)
 		if err != nil {
 			return nil, err
-		} else if half := getHalfSize(part); isFullCondition(condition) && half < len(part) {
-			parts = slices.Replace(parts, 0, 1, part[:half], part[half:])
+		} else if halves := splitTargets(part, getHalfSize(part)); isFullCondition(condition) && len(halves) > 1 {
+			parts = slices.Replace(parts, 0, 1, halves...)
 			continue
 		} else if isFullCondition(condition) && !h.checksAgain {
 			return nil, entry.Errorf(entry.CodeLimitExceeded, "a key is in %d or more containers, which no condition covers; use PlanErasureRequest", entry.MaxWatchedKeys)
@@ -35,6 +35,25 @@ func (h *holdCheck) newTombstones(ctx context.Context, shard entry.ShardName, ta
 		parts, tombstones = parts[1:], append(tombstones, entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: part, Condition: condition}})
 	}
 	return tombstones, nil
+}
+
+// splitTargets divides targets into parts of up to size targets. The check for holds covers a key's events only together,
+// so adjacent ones stay in one part, even a larger one, of up to entry.MaxTargets.
+func splitTargets(targets []entry.Target, size int) (parts [][]entry.Target) {
+	continuesKey := func(index int) bool {
+		return 0 < index && index < len(targets) && targets[index].Position != 0 && targets[index].KeyHash == targets[index-1].KeyHash
+	}
+	for len(targets) > 0 {
+		end := min(size, len(targets))
+		for continuesKey(end) {
+			end--
+		}
+		for end == 0 || end < entry.MaxTargets && continuesKey(end) {
+			end++
+		}
+		parts, targets = append(parts, targets[:end:end]), targets[end:]
+	}
+	return parts
 }
 
 // getHalfSize returns the size of the first half of targets. It keeps the two results of ListEventTargets in one half.

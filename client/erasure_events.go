@@ -89,11 +89,30 @@ func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events 
 		}
 	}
 	err = s.scanPositions(ctx, positions)
-	// At even indexes, no pair of targets spans two tombstones.
-	slices.SortStableFunc(s.matches, func(a, b ErasureMatch) int { return len(b.holdReferences) - len(a.holdReferences) })
+	sortEventMatches(s.matches)
 	plan := s.buildPlan()
 	plan.holdKeys = holdKeys
 	return plan, err
+}
+
+// sortEventMatches orders matches for splitTargets. Those with a hold reference are first: at even indexes, no pair of targets spans two tombstones.
+// The packings and unpackings follow, adjacent for each key, and so precede its other events if those fill a tombstone.
+func sortEventMatches(matches []ErasureMatch) {
+	packingRanks := map[entry.KeyHash]int{}
+	for _, match := range matches {
+		if match.ChangesPacking && packingRanks[match.target.KeyHash] == 0 {
+			packingRanks[match.target.KeyHash] = len(packingRanks) + 1
+		}
+	}
+	getRank := func(match ErasureMatch) int {
+		if match.ChangesPacking {
+			return packingRanks[match.target.KeyHash]
+		}
+		return len(matches) + 1
+	}
+	slices.SortStableFunc(matches, func(a, b ErasureMatch) int {
+		return cmp.Or(len(b.holdReferences)-len(a.holdReferences), getRank(a)-getRank(b))
+	})
 }
 
 // resolveTarget returns the event of record that reference names, if it agrees with all that reference says about it.

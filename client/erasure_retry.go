@@ -102,7 +102,7 @@ func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.
 	if shouldBisect {
 		partSize = getHalfSize(tombstone.Targets)
 	}
-	for targets := range slices.Chunk(tombstone.Targets, partSize) {
+	for _, targets := range splitTargets(tombstone.Targets, partSize) {
 		part := &entry.Tombstone{Targets: targets, Condition: tombstone.Condition, HoldKeys: tombstone.HoldKeys}
 		r.waitToSend(ctx, part)
 		hasTargetEvent, err := r.renewCondition(ctx, part, len(targets) < len(tombstone.Targets))
