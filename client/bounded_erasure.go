@@ -6,8 +6,12 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 )
+
+// positionsPerScan bounds the memory of hasPackingInto.
+const positionsPerScan = 1 << 16
 
 // eraseUpToHead erases each event of the whole-key target up to the confirmed head. That covers no later hold or packing, so a condition
 // need watch only the key's containers. It returns refusal, and erases nothing, if the key has an open hold, may be a parent, or has no event with content.
@@ -49,7 +53,12 @@ func (r *tombstoneRetrier) eraseUpToHead(ctx context.Context, wholeKey entry.Tar
 func (c *Client) listBoundedTargets(ctx context.Context, shard entry.ShardName, wholeKey entry.Target) (packings, others []entry.Target, _ error) {
 	row := &historyRow{History: rules.History{Shard: shard, KeyHash: wholeKey.KeyHash}}
 	var targets []entry.Target
-	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{wholeKey.KeyHash}}) {
+	var erasurePosition uint64
+	head, err := c.GetConfirmedHead(ctx, shard, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{wholeKey.KeyHash}, To: head.Size}) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -59,14 +68,19 @@ func (c *Client) listBoundedTargets(ctx context.Context, shard entry.ShardName, 
 			}
 			return row
 		})
+		if tombstone := record.Entry.Tombstone; tombstone != nil && slices.Contains(tombstone.Targets, wholeKey) {
+			erasurePosition = record.Position
+		}
 		for index := range record.Entry.Events {
 			if event := &record.Entry.Events[index]; event.KeyHash == wholeKey.KeyHash && !event.IsStub() {
 				targets = append(targets, entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index})
 			}
 		}
 	}
-	if row.HasOpenHold() || row.HasParentEvent() {
+	if len(targets) == 0 || row.HasOpenHold() || row.HasParentEvent() {
 		return nil, nil, nil
+	} else if hasChild, err := c.hasPackingInto(ctx, shard, epcis.NormalizeIdentifier(row.Key), erasurePosition+1, head.Size); hasChild || err != nil {
+		return nil, nil, err
 	}
 	for _, target := range targets {
 		if row.MayChangeHolds(target) {
@@ -76,4 +90,26 @@ func (c *Client) listBoundedTargets(ctx context.Context, shard entry.ShardName, 
 		}
 	}
 	return packings, others, nil
+}
+
+// hasPackingInto reports whether an event at a position in [from, to] packs its key into parentKey, which is normalized.
+// It reads all of them: a packing may be stored only under its child's key, and no index leads from the parent to it.
+func (c *Client) hasPackingInto(ctx context.Context, shard entry.ShardName, parentKey string, from, to uint64) (bool, error) {
+	for from <= to {
+		var positions []uint64
+		for ; from <= to && len(positions) < positionsPerScan; from++ {
+			positions = append(positions, from)
+		}
+		for record, err := range c.StreamRecords(ctx, shard, positions) {
+			if err != nil {
+				return false, err
+			} else if record.Rejected == nil && slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool {
+				facts, _ := epcis.ParseFacts(event.Key, event.Payload)
+				return facts.Packing == epcis.Packed && facts.Container == parentKey
+			}) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }

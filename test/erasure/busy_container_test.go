@@ -50,5 +50,5 @@ func TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
 	cluster.AppendVerbatim(portShard, newPackingEvent("box", "box", "tote"))
-	testutil.ExpectFailure(t, "the erased container keeps its contents", eraseBusyContainer(t, cluster))
+	testutil.RequireNoError(t, eraseBusyContainer(t, cluster))
 }
