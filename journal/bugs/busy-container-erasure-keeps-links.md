@@ -12,8 +12,11 @@
 
 **Cost.** A busy key with such an event, as from its own earlier erasure, needs a pause of its writer or `--remove-hold all`.
 
-**Still open.** A packing that is stored only under its child's key, against the custody rules, stays in force (`TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas`). No index leads from a parent to it.
-Deleting the last resort would end that, and make every busy key unerasable. A target that erases a whole key up to a position would fix both, and is a new format.
+**A second case**, which was a known issue: a packing that is stored only under its child's key, against the custody rules, stayed in force. No index leads from a parent to it.
+The last resort now reads every entry since the key's last erasure (`hasPackingInto`), and the refusal stands if one packs into the key. `TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas` shows it.
+
+**Its cost.** Each key that reaches the last resort reads the shard once, and is refused while an evicted segment is unavailable. With 300,000 entries the erasure took 5 s on a saturated machine, so a billion would take hours.
+A pause of the key's writer avoids that. A limit on the scan would leave no last resort in a large shard.
 
 **Tried: no last resort.** `TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas` then passes, and three tests fail because a busy key stays refused: `TestErasureOfAKeyWithAnEventAfterEveryCheckEnds`,
 `TestKeyWithAnEventAfterEveryCheckBlocksNoOtherTarget` and `TestUnpackedKeyWithAnEventAfterEveryCheckIsErasedUnlessItIsHeld`. That keeps the content of every busy key, to correct a link that the rules do not allow, so it was undone.
