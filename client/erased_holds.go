@@ -132,8 +132,8 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	// Each round reads one more level of containers.
 	for isRead, isHeld := map[string]bool{}, map[string]bool{}; ; {
 		var unread []string
-		// ownersByLink caches the results of ListRemainingOwners, since a key can have many targets.
-		ownersByLink := map[string][]string{}
+		// hasHeldOwner is a cache, since a key can have many targets.
+		hasHeldOwner := map[rules.RowAddress]bool{}
 		for _, target := range deciding {
 			// The key of a row whose events are all erased is known only once a query of that key has found the row.
 			if link := h.getRow(target).link; link != "" {
@@ -141,12 +141,13 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 				if isRead[link] {
 					dependencies = comparison.ListDependencies(link)
 				}
-				if _, isCached := ownersByLink[link]; isRead[link] && !isCached {
-					ownersByLink[link] = comparison.ListRemainingOwners(link)
-					unread = append(unread, slices.DeleteFunc(slices.Clone(ownersByLink[link]), func(key string) bool { return isRead[key] })...)
+				address := rules.RowAddress{Shard: target.shard, Key: link}
+				if _, isCached := hasHeldOwner[address]; isRead[link] && !isCached {
+					owners := comparison.ListRemainingOwners(link, target.shard)
+					hasHeldOwner[address] = slices.ContainsFunc(owners, func(key string) bool { return isHeld[key] })
+					unread = append(unread, slices.DeleteFunc(owners, func(key string) bool { return isRead[key] })...)
 				}
-				report.dependencies[target] = dependencies
-				report.watchesTombstones[target] = slices.ContainsFunc(ownersByLink[link], func(key string) bool { return isHeld[key] })
+				report.dependencies[target], report.watchesTombstones[target] = dependencies, hasHeldOwner[address]
 				unread = append(unread, slices.DeleteFunc(slices.Clone(dependencies), func(key string) bool { return isRead[key] })...)
 			}
 		}

@@ -6,9 +6,9 @@
 
 **Causes.** A tombstone watched all others if any container of its keys had a hold. `SubmitCheckedProposal` counted an attempt that had saved a tombstone towards its limit.
 
-**Fix.** A key without a remaining packing or emptying can neither gain nor lose a hold by another erasure, so its tombstone watches none. That covers the erasure of a whole shipment. The limit of attempts is for each tombstone.
+**Fix.** A key without a remaining packing or emptying can neither gain nor lose a hold by another erasure, so its tombstone watches none. A condition sees only its own shard, so the same holds if only another shard keeps them, as a second test found. That covers the erasure of a whole shipment. The limit of attempts is for each tombstone.
 
-**Tests.** `TestPlannedErasureOfTheFormerContentsOfAHeldContainerIsSavedWhole` and `TestProposalWhoseTombstonesFailEachOthersConditionsIsSavedWhole`.
+**Tests.** `TestPlannedErasureOfAPortsKeysThatWerePackedInTheCountrysShardIsSavedWhole`, `TestPlannedErasureOfTheFormerContentsOfAHeldContainerIsSavedWhole` and `TestProposalWhoseTombstonesFailEachOthersConditionsIsSavedWhole`.
 `TestBulkErasureBesideAHoldFailsNoConditionOfItsOwn` now erases single packings, since its whole keys no longer watch tombstones.
 
 **Cost.** None. `submit` still checks again after each tombstone that watches the others.

@@ -1,8 +1,8 @@
 # An erasure that was saved in part changed a hold
 
-**Found by** a model's reading of the check for holds, and confirmed on real processes.
+**Found by** a model's reading of the check for holds, and by an independent model-run test that interrupted `erase`.
 
-**Symptom.** A file named an item's packing into a held container, its unpacking, and 1,000 other events. If only the first tombstone was saved, as after a crash, the item had the hold.
+**Symptom.** A file named an item's packing into a held container, its unpacking, and 1,000 other events. If only the first tombstone was saved, as after a crash, the item had the hold. The erasure of an unpacking and a second packing lifted one likewise. The repeat was then refused.
 
 **Cause.** The check compares the holds before and after the whole erasure. The targets were divided by their positions alone, also after a failed condition.
 

@@ -176,6 +176,24 @@ func TestPlannedErasureOfTheFormerContentsOfAHeldContainerIsSavedWhole(t *testin
 	}
 }
 
+func TestPlannedErasureOfAPortsKeysThatWerePackedInTheCountrysShardIsSavedWhole(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	keys := makeItemKeys(entry.MaxTargets + 1)
+	formatEvents := func(action string, year int) string {
+		return formatAggregation(action, year, "", "tote", string(keys[0])) + formatAggregation(action, year, "", "tote", string(keys[entry.MaxTargets]))
+	}
+	cluster.MustRun(formatEvents("ADD", 2001)+formatAggregation("DELETE", 2002, "", "tote")+formatEvent("tote", "customs_hold.vet"), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatEvents("DELETE", 2003), "append", "nl/rtm")
+	// The client's registry is older than the port.
+	testutil.Must(cluster.Client.GetRegistry(t.Context(), "nl"))
+	tombstones := testutil.Must(cluster.Client.PlanErasure(t.Context(), portShard, keys...))
+	for _, result := range cluster.Client.AppendEntries(t.Context(), portShard, tombstones...) {
+		testutil.RequireNoError(t, result.Err)
+	}
+}
+
 // planPackingErasures packs count items into a held tote twice, and returns the tombstone of each first packing. Each fails on any other.
 func planPackingErasures(t *testing.T, cluster *harness.Cluster, count int) (tombstones []entry.Entry) {
 	t.Helper()

@@ -116,11 +116,21 @@ func (h *History) HasParentEvent() bool {
 	})
 }
 
+// isCovered reports whether the planned erasure covers event.
+func (h *History) isCovered(event *Event) bool {
+	return event.Position < h.getKeyErasure() || h.IsPlanned(entry.Target{KeyHash: h.KeyHash, Position: event.Position, Index: event.Index})
+}
+
+// keepsPackingEvent reports whether the planned erasure leaves a part of a packing or unpacking, or its error declaration.
+func (h *History) keepsPackingEvent() bool {
+	return slices.ContainsFunc(h.events, func(event Event) bool { return !h.isCovered(&event) && isPackingEvent(&event) })
+}
+
 // listRemainingOwners returns the parent of each packing that the planned erasure leaves, even if that is ended or withdrawn.
 // For a remaining emptying, it returns link, which is the normalized key.
 func (h *History) listRemainingOwners(link string) (keys []string) {
 	for _, event := range h.events {
-		if event.Position < h.getKeyErasure() || h.IsPlanned(entry.Target{KeyHash: h.KeyHash, Position: event.Position, Index: event.Index}) {
+		if h.isCovered(&event) {
 			continue
 		}
 		if facts, _ := epcis.ParseFacts(event.Key, event.Payload); facts.UnpacksAll {
