@@ -14,3 +14,6 @@ the same reads, and a large event has its first payload in another entry. Once t
 **No complete fix is possible.** Take two logs with an event, its declaration and a third delivery, which is a repeat in one log and a correction of only the transactions in the other. They differ only in the payload under the first key, and the holders differ.
 After that key's erasure each keeps a salted commitment, without the salt, so no node can tell them apart. Before it, a query could. But then erasing one shipment would change another's holder and links,
 while a view's caches and the check for holds assume that it changes neither. That partial fix is not built.
+
+**Tried: an unknown holder for every such withdrawn copy**, so that a correction that was delivered once gives no wrong holder. `applyLooseMatches` made each an uncertain hand-over, which changes no row.
+`TestStoredCorrectionInAnyShardMakesTheHolderUnknown` then failed: a plain event and its declaration, the usual case, have the same row, and lost their right holder. A withdrawn fact has also lost its kind, so a withdrawn packing would hide a holder too. It was undone.

@@ -25,5 +25,6 @@ A lease only bounds that refusal by trusting clocks, and A cannot withdraw a tom
 **At feature level 1** a replica, and so the leader, may run c66c6c6, which saves the tombstone whatever the request says. A condition of the others would fork the shard. The condition of an append cannot stand in: it is on another entry,
 a hold can come between the two, and the eraser may lack `append`. The only safe answer is to refuse the tombstone of a whole key, whose remedy `--remove-hold all` skips the check altogether. Once all replicas are upgraded, `upgrade finalize` is the fix.
 
-A review proposed erasing a key's events singly at level 1, and refusing `submit`. That is not built: [single erasures](busy-container-erasure-keeps-links.md) end no link, so containers and keys with an erased event
-could then be erased only with `--remove-hold all`, and every other erasure would take the path of that open bug.
+**Tried: single erasures at level 1.** `erase` took the [last resort](busy-container-erasure-keeps-links.md) for each whole key, and `submit` refused such a tombstone. The expected failure then no longer occurred, because `submit` sent nothing.
+Three other tests got that refusal in place of the hold's name. The root keys could erase no key at level 1, and nobody a container, a key with an erased event, or one that only a lost node has, except with `--remove-hold all`, which checks nothing.
+Each other key would cost a read of the whole shard. So a reported race would become a routine without any check, and the change was undone.
