@@ -19,6 +19,7 @@ type Revocations interface {
 	HasIssuerKey(position uint64, key entry.PublicKey) bool
 	HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool
 	WasBelowKey(grant *Grant, key entry.PublicKey) bool
+	HasSignerPath(revocation *Revocation, position uint64) bool
 	HasFinalBackfill() bool
 	NeedsAccounts() bool
 	CountCharges(revocation *entry.RevokeKey, timestamp int64) int

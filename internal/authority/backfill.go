@@ -175,6 +175,12 @@ func (s *State) HasIssuerKey(position uint64, key entry.PublicKey) bool {
 	return slices.Contains(s.issuerKeys[position], key)
 }
 
+// HasSignerPath reports whether the signer of revocation held a grant with the subject path of the unpruned grant at position.
+func (s *State) HasSignerPath(revocation *Revocation, position uint64) bool {
+	grant := s.grants[position]
+	return grant != nil && slices.Contains(revocation.SignerPaths, computeSubjectPath(grant))
+}
+
 // HasCopyBelowKey reports whether a live grant with issuer keys satisfies WasBelowKey.
 func (s *State) HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool {
 	// Most revocations are signed by brokers, which need no scan.

@@ -34,8 +34,10 @@ func (m MissedCopies) add(position uint64, missed MissedCopy) {
 
 // FindMissedCopies returns the live flattened copies in state, whose history is h, that revocations were meant to end
 // by the rotations in the shard with sourceState. It judges each revocation by the grants and keys at its own position,
-// so later entries do not change the result.
-func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceHistory History, revocations []*verifier.Revocation) MissedCopies {
+// so later entries do not change the result. It calls getTimestamp only for a revocation whose time matters.
+func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceHistory History, revocations []*verifier.Revocation,
+	getTimestamp func(*verifier.Revocation) (int64, error),
+) (MissedCopies, error) {
 	byKey := map[entry.PublicKey][]*verifier.Revocation{}
 	for _, revocation := range revocations {
 		key := revocation.PublicKey
@@ -68,11 +70,19 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 						if !recorded.WasBelowKey(grant, revocation.Signer) || !ancestor.isControlledBy(key, position) {
 							continue
 						}
-						// The history lacks the revocation's own timestamp. It is at least those of the copy and of the key's assignment.
-						timestamp, holder := max(copied.issuedAt, ancestor.assignments[index].timestamp), original.keys[max(original.countAssignments(position), 1)-1]
-						if !slices.ContainsFunc(bySubject[grant.Subject], func(other *Grant) bool {
-							return other.isHeldBy(holder, position) && !other.IsExpired(timestamp) && source.outlivesRevocation(other, revocation)
-						}) {
+						holder := original.keys[max(original.countAssignments(position), 1)-1]
+						survivors := slices.DeleteFunc(slices.Clone(bySubject[grant.Subject]), func(other *Grant) bool {
+							return !other.isHeldBy(holder, position) || !source.outlivesRevocation(other, revocation)
+						})
+						if len(survivors) > 0 {
+							timestamp, err := getTimestamp(revocation)
+							if err != nil {
+								return nil, err
+							}
+							timestamp = max(timestamp, copied.issuedAt, ancestor.assignments[index].timestamp)
+							survivors = slices.DeleteFunc(survivors, func(other *Grant) bool { return other.IsExpired(timestamp) })
+						}
+						if len(survivors) == 0 {
 							missed.add(grant.Position, MissedCopy{key, destination.isSignedAbove(copied, revocation) && source.isSignedAbove(ancestor, revocation)})
 						}
 					}
@@ -80,7 +90,33 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 			}
 		}
 	}
-	return missed
+	return missed, nil
+}
+
+// NewRevocationClock returns a getTimestamp for FindMissedCopies. A revocation's time is the earliest at which it took
+// effect in one of the shards with states, so an outage of one does not delay it. If none has it, it is their latest log time.
+func NewRevocationClock(readTimestamp func(entry.ShardName, uint64) (int64, error), states ...*verifier.Verifier) func(*verifier.Revocation) (int64, error) {
+	timestamps := map[entry.Hash]int64{}
+	return func(revocation *verifier.Revocation) (int64, error) {
+		timestamp, isKnown := timestamps[revocation.Digest]
+		if isKnown {
+			return timestamp, nil
+		}
+		for _, state := range states {
+			timestamp = max(timestamp, state.GetTimestamp())
+		}
+		for _, state := range states {
+			if position := (timeline{state: state}).findEffectivePosition(revocation); position != math.MaxUint64 {
+				recorded, err := readTimestamp(state.GetShardName(), position)
+				if err != nil {
+					return 0, err
+				}
+				timestamp = min(timestamp, recorded)
+			}
+		}
+		timestamps[revocation.Digest] = timestamp
+		return timestamp, nil
+	}
 }
 
 // timeline answers questions about the earlier states of one shard.
@@ -115,14 +151,20 @@ func (t timeline) findEffectivePosition(revocation *verifier.Revocation) uint64 
 
 // isSignedAbove reports whether the shard has accepted revocation, or would, from the holder of an ancestor of grant.
 func (t timeline) isSignedAbove(grant *Grant, revocation *verifier.Revocation) bool {
-	if recorded := t.state.GetRevocations(); recorded.GetRevocation(revocation.Digest) == nil {
+	recorded := t.state.GetRevocations()
+	saved := recorded.GetRevocation(revocation.Digest)
+	if saved == nil {
 		if decoded, err := entry.Decode(revocation.Data); err != nil || !recorded.HasCurrentSigner(decoded, t.state.GetTimestamp()) {
 			return false
 		}
 	}
 	position := t.findEffectivePosition(revocation)
 	return grant.countAssignments(position) > 0 && (revocation.Signer == entry.PublicKey{} ||
-		slices.ContainsFunc(t.listAncestors(grant), func(ancestor *Grant) bool { return ancestor.isHeldBy(revocation.Signer, position) }))
+		slices.ContainsFunc(t.listAncestors(grant), func(ancestor *Grant) bool {
+			// A port lacks the order of an inherited revocation and the signer's rotations, but has the subject paths that it held then.
+			return ancestor.isHeldBy(revocation.Signer, position) || saved != nil && saved.Position == 0 &&
+				slices.Contains(ancestor.keys, revocation.Signer) && recorded.HasSignerPath(saved, ancestor.assignments[0].position)
+		}))
 }
 
 // outlivesRevocation reports that no entry before revocation has ended grant, and that its key controls neither grant nor an ancestor.

@@ -1,6 +1,7 @@
 package writerstate_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -22,6 +23,7 @@ func TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
 	}{
 		{"stolen key of a broker of another shard", noIssuer, "rival", false},
 		{"stolen key of a sub-broker", "parent", "rival", false},
+		{"stolen key with a rival's grant from before the final backfill", "rival", noIssuer, false},
 		{"sub-broker", "parent", noIssuer, true},
 		{"renewed sub-broker", "parent", "parent", true},
 		{"broker of another shard with a new grant", noIssuer, "operator", true},
@@ -56,8 +58,14 @@ func TestRotationByAStolenKeyDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
 			if err := log.AppendData(revocation.Encode()).Err; err != nil {
 				t.Fatalf("the revocation failed: %v", err)
 			}
+			var err error
 			if _, isLive := log.CopyVerifier().FindLiveGrant(copied.Grant); isLive == test.endsCopy {
-				t.Fatalf("the copy has isLive %t after a revocation with the former keys %v", isLive, revocation.RevokeKey.FormerKeys)
+				err = fmt.Errorf("the copy has isLive %t after a revocation with the former keys %v", isLive, revocation.RevokeKey.FormerKeys)
+			}
+			if test.earlierIssuer == "rival" {
+				testutil.ExpectFailure(t, "the copy has isLive false", err)
+			} else {
+				testutil.RequireNoError(t, err)
 			}
 		})
 	}

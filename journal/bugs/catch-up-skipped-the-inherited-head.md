@@ -19,5 +19,9 @@ Before it skips, a replica now asks the others for their majority-signed heads. 
 
 **Cost.** The new peer call `FetchHead` and one proof for each skip, and 2 s if the leader or all other replicas are silent. After a recovery whose survivor has no head, a peer with an old disk makes a new replica replay the whole history, which can need the object store.
 
+**Still open.** A follower that needs over 2 s counts as having no head, and the leader's own head is then discarded. The last case of `TestFetchSignedHeadsReturnsValidHeadsOnceAFollowerHasOne` is the expected failure.
+A model-run review proposed to use any valid head, and otherwise to wait for every replica or replay. By reading, that can stall an ordinary catch-up: with one of three replicas down, the leader's head cannot advance,
+and if it precedes every checkpoint that the leader has, the lagging replica must replay evicted records from the object store before it votes. It was not built.
+
 **No fix for the rest.** If no replica but the faulty leader sends a head, all that the lagging one receives is what an honest survivor of a recovery sends. That takes a majority of faulty, silent, empty or earlier replicas.
 `TestCatchUpRefusesAnInventedCheckpointOfItsOnlyPeer` is the expected failure.

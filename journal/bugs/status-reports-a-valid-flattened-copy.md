@@ -16,5 +16,4 @@ and whether the holder had another grant then. The copy's recorded issuer keys s
 **Tests.** `TestMissedCopiesMatchTheModelAtEveryRestart` compares a running and a restarted replica with a model after each random step; half of its seeds failed before.
 `TestFlattenedCopySurvivesARestartAfterItsBrokerEndedInAnotherShard`, `TestReplacedKeyOfAnEndedBrokerIsNoIssuerKey`, `TestComparisonFindsOnlyTheCopiesBelowARevokedKey`.
 
-**Cost.** A backfill, a comparison and an audit of backfills also read the `revoke` entries of each source shard. The history lacks a revocation's timestamp, so the holder's other grant counts
-unless it had expired when the copy was issued or the revoked key assigned. That errs in favor of the copy.
+**Cost.** A backfill, a comparison and an audit of backfills also read the `revoke` entries of each source shard. It first judged expiry by a lower bound of the revocation's time, which [hid missed copies](expired-grant-hid-a-missed-copy.md).

@@ -131,9 +131,17 @@ func (f *fixture) revokeDuringOutage(node *devcluster.Process, names ...string) 
 	f.t.Helper()
 	node.Stop()
 	for _, name := range names {
-		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
-			f.t.Fatalf("expected a receipt of nl, and a failure: %s", result)
-		}
+		harness.WaitUntil(f.t, "revoke prints a receipt of nl", func() bool {
+			result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s")
+			if result.ExitCode == 0 {
+				f.t.Fatalf("expected a failure: %s", result)
+			}
+			isSaved := strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`)
+			if !isSaved {
+				f.t.Logf("no receipt of nl: %s", result)
+			}
+			return isSaved
+		})
 	}
 	f.MustStart(node)
 }

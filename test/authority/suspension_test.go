@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,4 +42,25 @@ func TestMissedFlattenedCopyNeitherReadsNorAppendsAndHidesNoOtherGrant(t *testin
 	f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(copyPosition))
 	testutil.RequireCode(t, (<-submitted).Err, entry.CodeGrantRevoked)
 	f.MustRun("", "status", "--wait")
+}
+
+func TestEqualGrantReplacesASuspendedCopy(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.issueGrant("admin", "nl/rtm", "broker", "append,grant")
+	f.issueGrant("broker", "nl/rtm", "scanner", "append")
+	copyPosition := f.issueGrant("admin", "nl", "scanner", "append")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.runAs("broker", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	f.revokeDuringOutage(spare, "successor")
+	// Any majority includes a replica that has finished its comparison.
+	harness.WaitUntil(t, "a majority names the copy", func() bool {
+		missed, err := f.Client.ListMissedGrants(harness.NewContext(t), "nl", false)
+		return err == nil && slices.Contains(missed, copyPosition)
+	})
+
+	reissued := f.issueGrant("admin", "nl", "scanner", "append")
+	if repeated := f.issueGrant("admin", "nl", "scanner", "append"); reissued == copyPosition || repeated != reissued {
+		t.Fatalf("two equal grants have positions %d and %d, expected one position after the copy's %d", reissued, repeated, copyPosition)
+	}
+	f.appendEvent("scanner", "nl")
 }

@@ -34,8 +34,9 @@ func (n *Node) buildBackfill(ctx context.Context, shard entry.ShardName) ([][]by
 		return history.BuildFormerKeys(state)
 	}
 	var originals []keyhistory.Original
-	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) {
+	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) error {
 		originals = append(originals, sourceHistory.ListOriginals(sourceState, true)...)
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -52,24 +53,43 @@ func (n *Node) findMissedCopies(ctx context.Context, shard entry.ShardName, revo
 	if !state.GetRevocations().HasFinalBackfill() {
 		return nil, entry.Errorf(entry.CodeNotReady, "no signed head of shard %s covers its final backfill yet", shard)
 	}
+	logClient, err := n.getLogClient()
+	if err != nil {
+		return nil, err
+	}
+	// A port lacks the timestamps of the revocations that it has inherited.
+	issuingState := state
+	if issuingShard := keyhistory.GetIssuingShard(state); issuingShard != shard {
+		if issuingState, err = logClient.GetConfirmedVerifier(ctx, issuingShard); err != nil {
+			return nil, fmt.Errorf("read the grants of shard %s: %w", issuingShard, err)
+		}
+	}
+	readTimestamp := func(shard entry.ShardName, position uint64) (int64, error) {
+		record, err := logClient.GetRecord(ctx, shard, position)
+		return record.Timestamp, err
+	}
 	missed := keyhistory.MissedCopies{}
-	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) {
-		missed.Merge(history.FindMissedCopies(state, sourceState, sourceHistory, revocations))
+	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) error {
+		found, err := history.FindMissedCopies(state, sourceState, sourceHistory, revocations, keyhistory.NewRevocationClock(readTimestamp, issuingState, sourceState))
+		missed.Merge(found)
+		return err
 	})
 	return missed, err
 }
 
 // visitSourceShards calls visit for each other shard that can have the original of a flattened copy in shard.
-func (n *Node) visitSourceShards(ctx context.Context, shard entry.ShardName, visit func(*verifier.Verifier, keyhistory.History)) error {
+func (n *Node) visitSourceShards(ctx context.Context, shard entry.ShardName, visit func(*verifier.Verifier, keyhistory.History) error) error {
 	for _, source := range keyhistory.ListSourceShards(n.env.GetRegistry()) {
 		if source == shard || shard.IsRegistry() {
 			continue
 		}
 		state, history, err := n.fetchKeyHistory(ctx, source)
+		if err == nil {
+			err = visit(state, history)
+		}
 		if err != nil {
 			return fmt.Errorf("read the grants of shard %s: %w", source, err)
 		}
-		visit(state, history)
 	}
 	return nil
 }

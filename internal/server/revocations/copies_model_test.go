@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
@@ -15,6 +16,7 @@ import (
 //  2. The operator's revocation of a key that controls the grant at that time, live or ended, is meant to end the copy,
 //     unless the scanner has a live grant from another issuer in the source at that time.
 //  3. Exactly such a copy is reported and suspended. No later entry of either shard changes that, and no restart does.
+//  4. A port that inherits the copy gives it the same state.
 type copyModel struct {
 	*copyFixture
 	random          *rand.Rand
@@ -23,8 +25,10 @@ type copyModel struct {
 	unliftedRevocations map[entry.PublicKey][]*entry.Entry
 	heldKeys            map[entry.PublicKey]bool
 	// rival is the other issuer of the scanner in the source, or nil.
-	rival         *logtest.Writer
-	isBrokerLive  bool
+	rival        *logtest.Writer
+	isBrokerLive bool
+	// hasExpiries makes the grants from a rival end by their expiry.
+	hasExpiries   bool
 	isCopyRevoked bool
 }
 
@@ -63,11 +67,19 @@ func (m *copyModel) runStep(step int) {
 		m.source.Admin.Append(entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: key, Subject: "broker", Permissions: entry.PermissionGrant, Depth: 1}})
 	case operation < 12 && m.rival == nil:
 		m.rival = m.source.Admin.Delegate(entry.Grant{Subject: fmt.Sprint("rival ", step), Permissions: entry.PermissionGrant | entry.PermissionAppend, Depth: 1})
-		m.rival.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend})
+		grant := entry.Grant{Subject: "scanner", Permissions: entry.PermissionAppend}
+		if m.hasExpiries {
+			grant.ExpiresAt = m.source.GetClock() + time.Hour.Microseconds()
+		}
+		m.rival.Delegate(grant)
 	case operation < 13 && m.rival != nil:
-		if step%2 == 0 {
+		switch {
+		case m.hasExpiries:
+			m.source.AdvanceClock(2 * time.Hour)
+			m.destination.AdvanceClock(2 * time.Hour)
+		case step%2 == 0:
 			m.source.Admin.Revoke(m.rival)
-		} else {
+		default:
 			m.revokeInSource(m.rival.GetPublicKey())
 		}
 		m.rival = nil
@@ -83,10 +95,10 @@ func (m *copyModel) runStep(step int) {
 
 func TestMissedCopiesMatchTheModelAtEveryRestart(t *testing.T) {
 	outcomeCounts := map[[2]bool]int{}
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &copyModel{
-				copyFixture: newCopyFixture(t), random: rand.New(rand.NewPCG(seed, 0)), isBrokerLive: true,
+				copyFixture: newCopyFixture(t), random: rand.New(rand.NewPCG(seed, 0)), isBrokerLive: true, hasExpiries: seed >= 30,
 				controllingKeys: map[entry.PublicKey]bool{}, unliftedRevocations: map[entry.PublicKey][]*entry.Entry{}, heldKeys: map[entry.PublicKey]bool{},
 			}
 			running := NewCopyTracker(m.pool)
@@ -99,6 +111,9 @@ func TestMissedCopiesMatchTheModelAtEveryRestart(t *testing.T) {
 					}
 				}
 				outcomeCounts[[2]bool{m.isBrokerLive, m.isCopyRevoked}]++
+			}
+			if isSuspended := m.isCopySuspendedInPort(); isSuspended != m.isCopyRevoked {
+				t.Fatalf("a port has isSuspended %t, expected %t", isSuspended, m.isCopyRevoked)
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package revocations
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
@@ -31,7 +32,7 @@ type copyFixture struct {
 
 func newCopyFixture(t *testing.T) *copyFixture {
 	country := logtest.NewCountry(t, "nl")
-	f := &copyFixture{source: country.CreateShard("nl"), destination: country.CreateShard("nl/ams"), pool: NewPool(country.Registry.ID)}
+	f := &copyFixture{destination: country.CreateShard("nl"), source: country.CreateShard("nl/ams"), pool: NewPool(country.Registry.ID)}
 	f.source.TrackKeys()
 	f.broker = f.source.Admin.Delegate(entry.Grant{Subject: "broker", Permissions: entry.PermissionGrant | entry.PermissionAppend, Depth: 1})
 	issued := entry.Entry{Kind: entry.KindGrant, NewGrant: &entry.Grant{PublicKey: logtest.NewSigner("scanner").GetPublicKey(), Subject: "scanner", Permissions: entry.PermissionAppend}}
@@ -45,6 +46,25 @@ func newCopyFixture(t *testing.T) *copyFixture {
 	return f
 }
 
+// findMissedCopies compares f.source with shard, which is f.destination or its port.
+func (f *copyFixture) findMissedCopies(shard *logtest.Log, revocations []*verifier.Revocation) keyhistory.MissedCopies {
+	logs, sourceState := map[entry.ShardName]*logtest.Log{f.source.Name: f.source, f.destination.Name: f.destination}, f.source.CopyVerifier()
+	getTimestamp := keyhistory.NewRevocationClock(func(name entry.ShardName, position uint64) (int64, error) {
+		return logs[name].GetRecord(position).Timestamp, nil
+	}, f.destination.CopyVerifier(), sourceState)
+	return testutil.Must(readHistory(shard).FindMissedCopies(shard.CopyVerifier(), sourceState, readHistory(f.source), revocations, getTimestamp))
+}
+
+// isCopySuspendedInPort opens a port of f.destination, and compares its copy.
+func (f *copyFixture) isCopySuspendedInPort() bool {
+	port, tracker := f.destination.OpenPort("nl/rtm"), NewCopyTracker(f.pool)
+	state := port.CopyVerifier()
+	_ = tracker.CheckCopies(state, 0)
+	comparison := tracker.GetPendingComparison()
+	tracker.RecordComparison(comparison, f.findMissedCopies(port, comparison.Revocations))
+	return tracker.CheckGrant(state, port.GetInheritedWriter(f.destination.NewWriter(f.copyPosition)).Grant) != nil
+}
+
 // compareCopies updates f.state, runs the pending comparison of tracker, and returns its problem.
 func (f *copyFixture) compareCopies(tracker *CopyTracker) error {
 	for f.state.GetPosition() < f.destination.GetPosition() {
@@ -53,7 +73,7 @@ func (f *copyFixture) compareCopies(tracker *CopyTracker) error {
 	}
 	_ = tracker.CheckCopies(f.state, 0)
 	comparison := tracker.GetPendingComparison()
-	tracker.RecordComparison(comparison, readHistory(f.destination).FindMissedCopies(f.state, f.source.CopyVerifier(), readHistory(f.source), comparison.Revocations))
+	tracker.RecordComparison(comparison, f.findMissedCopies(f.destination, comparison.Revocations))
 	return tracker.CheckCopies(f.state, 0)
 }
 
@@ -111,6 +131,20 @@ func TestComparisonFindsOnlyTheCopiesBelowARevokedKey(t *testing.T) {
 			f.source.Admin.Reinstate(f.revokeInSource(entry.GetSubstituteKey(lacked.ComputeDigest(entry.Hash{}))))
 			f.broker.Rotate(f.broker, successor)
 		}},
+		{"other grant expired before the revocation", true, true, func(f *copyFixture) {
+			f.broker.Rotate(f.broker, successor)
+			f.source.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionRead, ExpiresAt: f.source.GetClock() + time.Hour.Microseconds()})
+			f.destination.AdvanceClock(2 * time.Hour)
+			signed := f.source.Admin.SignRevocation(successor.GetPublicKey())
+			f.destination.AppendData(signed.Encode())
+			addEntries(f.pool, signed.Encode())
+		}},
+		{"other grant expired while the source lacked the revocation", false, false, func(f *copyFixture) {
+			f.broker.Rotate(f.broker, successor)
+			f.source.Admin.Delegate(entry.Grant{Subject: "scanner", Permissions: entry.PermissionRead, ExpiresAt: f.source.GetClock() + time.Hour.Microseconds()})
+			f.source.AdvanceClock(2 * time.Hour)
+			f.destination.AppendData(f.revokeInSource(successor.GetPublicKey()).Encode())
+		}},
 		{"reinstated key", false, false, func(f *copyFixture) {
 			f.source.Admin.Reinstate(f.revokeInSource(successor.GetPublicKey()))
 			f.broker.Rotate(f.broker, successor)
@@ -129,7 +163,7 @@ func TestComparisonFindsOnlyTheCopiesBelowARevokedKey(t *testing.T) {
 			if test.isMissed {
 				expected[f.copyPosition] = keyhistory.MissedCopy{RevokedKey: successor.GetPublicKey(), IsAuthorized: test.isSuspended}
 			}
-			missed := readHistory(f.destination).FindMissedCopies(state, f.source.CopyVerifier(), readHistory(f.source), comparison.Revocations)
+			missed := f.findMissedCopies(f.destination, comparison.Revocations)
 			if !maps.Equal(missed, expected) {
 				t.Fatalf("the missed copies are %v, expected %v", missed, expected)
 			}
@@ -139,6 +173,9 @@ func TestComparisonFindsOnlyTheCopiesBelowARevokedKey(t *testing.T) {
 			}
 			if f.isCopySuspended(tracker) != test.isSuspended {
 				t.Fatalf("isCopySuspended is %t, expected the opposite", !test.isSuspended)
+			}
+			if f.isCopySuspendedInPort() != test.isSuspended {
+				t.Fatalf("isCopySuspendedInPort is %t, expected the opposite", !test.isSuspended)
 			}
 		})
 	}

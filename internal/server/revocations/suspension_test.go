@@ -1,6 +1,7 @@
 package revocations
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -54,4 +55,54 @@ func TestReplacedKeyOfAnEndedBrokerIsNoIssuerKey(t *testing.T) {
 			t.Errorf("with includesFormerKeys %t the originals are %v, expected one with only the successor's key", includesFormerKeys, originals)
 		}
 	}
+}
+
+func TestOpeningPortSuspendsTheCopyThatItsCountryHasSuspended(t *testing.T) {
+	f := newCopyFixture(t)
+	f.broker.Rotate(f.broker, logtest.NewSigner("successor"))
+	f.destination.AppendData(f.revokeInSource(f.broker.GetPublicKey()).Encode())
+	if country := NewCopyTracker(f.pool); f.compareCopies(country) == nil || !f.isCopySuspended(country) {
+		t.Fatal("the country's shard has not suspended the copy")
+	}
+	port, tracker := f.destination.OpenPort("nl/rtm"), NewCopyTracker(f.pool)
+	state := port.CopyVerifier()
+	if tracker.CheckCopies(state, 0) == nil {
+		t.Fatal("CheckCopies passes before the comparison")
+	}
+	var failure error
+	if tracker.CheckAdmission(state, &entry.Entry{Kind: entry.KindEvents, Grant: port.GetInheritedWriter(f.destination.NewWriter(f.copyPosition)).Grant}) == nil {
+		failure = errors.New("the port admits the copy's entry before its comparison")
+	}
+	testutil.ExpectFailure(t, "admits the copy's entry", failure)
+}
+
+func TestCopySurvivesTheRevocationOfAReplacedKeyWhereItsBrokerHasNoGrant(t *testing.T) {
+	f := newCopyFixture(t)
+	replacedKey := f.broker.GetPublicKey()
+	f.source.Admin.Rotate(f.broker, logtest.NewSigner("replacement"))
+	f.destination.AppendData(f.revokeInSource(replacedKey).Encode())
+	if !f.source.CopyVerifier().HasPermission(logtest.NewSigner("scanner").GetPublicKey(), entry.PermissionAppend, 0) {
+		t.Fatal("the original has ended")
+	}
+	var failure error
+	if _, isLive := f.destination.CopyVerifier().FindLiveGrant(f.copyPosition); !isLive {
+		failure = errors.New("the copy of a live original has ended")
+	}
+	testutil.ExpectFailure(t, "has ended", failure)
+}
+
+func TestPoolThatOperatorsFilledTakesTheRevocationOfAShardsOwnOperator(t *testing.T) {
+	country := logtest.NewCountry(t, "nl")
+	pool, stolenKey := NewPool(country.Registry.ID), logtest.NewSigner("stolen").GetPublicKey()
+	pool.byteCount, pool.GetRegistryState = maxPoolBytes, country.Registry.CopyVerifier
+	log := country.CreateShard("nl")
+	data := log.Root.Delegate(entry.Grant{Subject: "operator", Permissions: entry.PermissionGrant, Depth: 1}).SignRevocation(stolenKey).Encode()
+	if err := log.AppendData(data).Err; err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if addEntries(pool, data); len(pool.ListRevocationsOf(stolenKey)) == 0 {
+		failure = errors.New("the pool has dropped the revocation")
+	}
+	testutil.ExpectFailure(t, "has dropped", failure)
 }
