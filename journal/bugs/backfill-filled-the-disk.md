@@ -8,6 +8,8 @@
 
 **Fix.** A backfill checks the disk after each page, and stops at 48 MiB, or at a lower `reserve_bytes`. It reports `backfill_failed`, and resumes when there is space.
 
-**Test.** `TestBackfillLeavesTheLastFreeBytesAndResumes`.
+A model's review found that the unwritten buffer, of up to 64 MiB, could still take those bytes. The check now counts it as used.
 
-**Cost.** A history that fits only into those last bytes is not copied. On a disk that is slower than the backfill, the unwritten buffer of up to 64 MiB can still take them.
+**Tests.** `TestBackfillLeavesTheLastFreeBytesAndResumes`, `TestBackfillCountsItsUnwrittenRecordsAsUsedSpace`.
+
+**Cost.** A history that fits only into those last bytes is not copied.

@@ -289,13 +289,16 @@ func (b *backfill) fetchRecords(ctx context.Context) error {
 	return b.syncPrefix(ctx)
 }
 
-// checkSpace fails with ErrNoSpace below both the reserve and MinFreeBytes. A size that cannot be read prevents nothing.
+// checkSpace fails with ErrNoSpace if the buffered records leave less than both the reserve and MinFreeBytes. A size that cannot be read prevents nothing.
 func (b *backfill) checkSpace() error {
 	options := &b.shard.store.options
 	if options.GetFreeBytes == nil {
 		return nil
 	}
-	if freeBytes, err := options.GetFreeBytes(); err == nil && freeBytes < min(options.ReserveBytes, MinFreeBytes) {
+	b.prefix.mutex.Lock()
+	unwrittenBytes := int64(b.prefix.bufferedBytes)
+	b.prefix.mutex.Unlock()
+	if freeBytes, err := options.GetFreeBytes(); err == nil && freeBytes-unwrittenBytes < min(options.ReserveBytes, MinFreeBytes) {
 		return fmt.Errorf("%d bytes are free, which leaves no room for the records after position %d: %w", freeBytes, b.prefix.getPosition(), ErrNoSpace)
 	}
 	return nil

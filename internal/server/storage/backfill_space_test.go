@@ -60,3 +60,17 @@ func TestJoinLeavesTheLastFreeBytesAndResumes(t *testing.T) {
 		h.checkMarkers(t, fileSystem, size+200)
 	}
 }
+
+func TestBackfillCountsItsUnwrittenRecordsAsUsedSpace(t *testing.T) {
+	h, options := newHistory(t, 9).extend(400), newTestOptions(vfs.NewMem())
+	options.ReserveBytes, options.GetFreeBytes = 1<<30, func() (int64, error) { return MinFreeBytes, nil }
+	shard := h.openShard(t, openTestStore(t, options))
+	testutil.RequireNoError(t, h.syncTo(shard, 1))
+	b := backfill{shard: shard, prefix: shard.log}
+	testutil.RequireNoError(t, b.checkSpace())
+	// One record fills no chunk, so it stays in the buffer.
+	testutil.RequireNoError(t, h.appendTo(shard, 2))
+	if err := b.checkSpace(); !errors.Is(err, ErrNoSpace) {
+		t.Fatalf("checkSpace returned %v with an unwritten record and MinFreeBytes free, expected ErrNoSpace", err)
+	}
+}
