@@ -19,3 +19,5 @@ stores no entry, so it has failed like one that is down. Stopping the replica wi
 **Tests.** `TestDivergedReplicaBelowItsReserveIsQuarantinedAndRejoins` gets a receipt with another node stopped. `TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins` starts an archive that the two releases forked. `TestOnlyAMajorityOnOneOtherHistoryMakesAReplicaDiverged` compares the decision with a model.
 
 **Cost.** Two calls to each peer a second, for a shard whose head has stalled for 5 s while a majority of the other replicas runs.
+
+**Still open.** `TestDivergedReplicaStopsVotingWhileAPeerLacksEarlierRecords`. A fix needs a replica that serves its earlier records without voting.

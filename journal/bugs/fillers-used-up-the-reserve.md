@@ -12,3 +12,6 @@
 The expected failure had required the refusal of the first such filler. That would undo the earlier fix: a Writer's marked filler is the same entry.
 
 **Cost.** A grant can still take about 4 MiB of the reserve through each replica, and again after its restart. Once it has, its Writer's revocation behind an unanswered event needs a new Writer, or another replica.
+
+**Still open.** A refused exempt entry renews the allowance too (`TestRefusedRevocationAdmitsNoFurtherFillersBelowTheReserve`), and the allowances of many grants exceed the reserve (`TestUnconfirmedFillersOfManyGrantsFitTheReserve`).
+One bound for all grants would let a single grant block the others' revocations. Renewing only after a saved entry would refuse the fillers that a revocation waits for.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 // modelReplica follows branch after forkPosition, and the common history before.
@@ -69,4 +70,21 @@ func TestOnlyAMajorityOnOneOtherHistoryMakesAReplicaDiverged(t *testing.T) {
 	if foundCount == 0 {
 		t.Fatal("no case had a divergence")
 	}
+}
+
+func TestDivergedReplicaStopsVotingWhileAPeerLacksEarlierRecords(t *testing.T) {
+	own, majority := modelReplica{branch: 1, size: 8, isResponding: true}, modelReplica{size: 8, isResponding: true}
+	peers := []peerHistory{
+		{entry.Node{Number: 2}, &api.ShardStatus{HeadPosition: 8, FirstPosition: entry.GenesisPosition}},
+		{entry.Node{Number: 3}, &api.ShardStatus{HeadPosition: 8, FirstPosition: 2}},
+	}
+	found := findDivergence(peers, 2, own.size, own.getChainHash, func(_ entry.Node, position uint64) (entry.Hash, error) { return majority.getChainHash(position) })
+	if found == nil {
+		t.Fatal("findDivergence found no divergence")
+	}
+	var err error
+	if !found.isIntact {
+		err = errors.New("the replica is only reported, and keeps its vote")
+	}
+	testutil.ExpectFailure(t, "keeps its vote", err)
 }

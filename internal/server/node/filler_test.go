@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestNodeBelowItsReserveSavesOnlyFillersThatPrecedeARevocation(t *testing.T) {
@@ -63,4 +65,38 @@ func TestGrantBelowTheReserveGetsABoundedNumberOfFillersWithoutTheContinuesFlag(
 	// Another grant's filler and revocation still pass.
 	requireValue(admin.sendUntilSaved(admin.signEntry(entry.Entry{Kind: entry.KindEvents})))(t)
 	admin.appendEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}})
+}
+
+func TestRefusedRevocationAdmitsNoFurtherFillersBelowTheReserve(t *testing.T) {
+	const maxFillerCount, batchSize = 16384, 256
+	c := startCluster(t, 1, nil)
+	node, admin := c.nodes[0], c.writers[testShard]
+	revoked := admin.delegate(entry.PermissionAppend)
+	c.stopNodes(node)
+	node.config.ReserveBytes = math.MaxInt64
+	c.startNodes(node)
+	c.findLeader()
+	var err error
+	for savedCount := 0; err == nil; {
+		// The revocation skips a sequence number, so it is never saved.
+		admin.sequence++
+		revocation := admin.signEntry(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: revoked.grant}})
+		admin.sequence -= 2
+		waitUntil(t, "the revocation is refused for its sequence number", func() error {
+			results, err := sendEntries(node, testShard, revocation)
+			if err == nil && results[0].Error.GetCode() != string(entry.CodeSequenceGap) {
+				err = fmt.Errorf("the result is %v", results[0])
+			}
+			return err
+		})
+		fillers := make([][]byte, batchSize)
+		for i := range fillers {
+			fillers[i] = admin.signEntry(entry.Entry{Kind: entry.KindEvents})
+		}
+		requireValue(admin.sendUntilSaved(fillers...))(t)
+		if savedCount += batchSize; savedCount > maxFillerCount {
+			err = fmt.Errorf("the node has saved %d fillers that precede no saved revocation", savedCount)
+		}
+	}
+	testutil.ExpectFailure(t, "precede no saved revocation", err)
 }

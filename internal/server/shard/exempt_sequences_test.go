@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
+	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -27,4 +30,20 @@ func TestUnconfirmedFillersAreRenewedByAnExemptEntryOrBySpace(t *testing.T) {
 	requireAdmitted(3, 0)
 	tracker.resetCounts()
 	requireAdmitted(3, maxUnconfirmedFillers)
+}
+
+func TestUnconfirmedFillersOfManyGrantsFitTheReserve(t *testing.T) {
+	const grantCount, bytesPerFiller = 100, 256
+	var tracker exemptSequenceTracker
+	byteCount := 0
+	for grant := range uint64(grantCount) {
+		for filler := (entry.Entry{Kind: entry.KindEvents, Grant: grant + 1, Sequence: 1}); tracker.admitFiller(&filler); filler.Sequence++ {
+			byteCount += bytesPerFiller
+		}
+	}
+	var err error
+	if byteCount > wal.DefaultReserveBytes {
+		err = fmt.Errorf("%d bytes of fillers exceed the reserve", byteCount)
+	}
+	testutil.ExpectFailure(t, "exceed the reserve", err)
 }
