@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -79,15 +80,22 @@ together shortened or rewrote the log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options, err := app.buildAuditOptions(flags, command.Flags())
+			keyErr := epcis.CheckQueryKey(flags.key)
+			options.OnMatch = func(match audit.Match) error {
+				keyErr = nil
+				return app.printMatch(match)
+			}
 			switch {
 			case err != nil:
 				return err
 			case (len(arguments) == 1) == (flags.exportDirectory != ""):
 				return newUsageError("give either SHARD or --export DIRECTORY")
 			case len(arguments) == 1:
-				return app.auditShards(command.Context(), arguments[0], flags, options)
+				err = app.auditShards(command.Context(), arguments[0], flags, options)
+			default:
+				err = app.auditExport(command.Context(), flags, options)
 			}
-			return app.auditExport(command.Context(), flags, options)
+			return cmp.Or(err, keyErr)
 		},
 	}
 	flags.addFlags(command.Flags())
@@ -102,17 +110,15 @@ together shortened or rewrote the log.`,
 
 func (app *application) buildAuditOptions(flags auditFlags, flagSet *pflag.FlagSet) (audit.Options, error) {
 	options, err := flags.buildOptions()
-	options.ProgressFile, options.OnMatch = flags.progressPath, app.printMatch
+	options.ProgressFile = flags.progressPath
 	if flagSet.Changed("grant") {
 		options.Filter.Grant = &flags.grant
 	}
 	if flagSet.Changed("key") {
 		if flags.key == "" {
 			return audit.Options{}, newUsageError("--key is empty")
-		} else if err := epcis.CheckQueryKey(flags.key); err != nil {
-			return audit.Options{}, err
 		}
-		options.Filter.Keys = listKeySpellings(flags.key)
+		options.Filter.Keys = listProvedSpellings(flags.key)
 	}
 	return options, err
 }

@@ -16,9 +16,6 @@ import (
 )
 
 func (app *application) writeHistoryProof(ctx context.Context, shardText string, flags proveFlags) error {
-	if err := epcis.CheckQueryKey(flags.key); err != nil {
-		return err
-	}
 	source, err := app.openClusterSource(ctx, shardText, flags.trust, 0)
 	if err != nil {
 		return err
@@ -26,8 +23,10 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	// An unconfirmed head could end before an acknowledged event.
 	source.MinPosition = entry.GenesisPosition
 	source.Trust.AllowPortOnly = flags.isPortOnly
-	file, result, err := audit.BuildHistoryProof(ctx, source, listKeySpellings(flags.key), flags.omitContent)
+	file, result, err := audit.BuildHistoryProof(ctx, source, listProvedSpellings(flags.key), flags.omitContent)
 	if err != nil {
+		return err
+	} else if err := epcis.CheckQueryKey(flags.key); err != nil && len(result.Events) == 0 {
 		return err
 	}
 	data, err := json.Marshal(file)
@@ -98,11 +97,12 @@ func checkHistoryKey(part *verifier.HistoryFile, expectedKey string) error {
 	_, shardID, _ := proof.ParseOrigin(part.Head.Origin) // Verify has checked the origin.
 	expectedHashes := map[entry.KeyHash]bool{}
 	for _, spelling := range listKeySpellings(expectedKey) {
-		keyHash := entry.HashKey(shardID, spelling)
-		if !part.HasKey(keyHash) {
+		expectedHashes[entry.HashKey(shardID, spelling)] = true
+	}
+	for _, spelling := range listProvedSpellings(expectedKey) {
+		if !part.HasKey(entry.HashKey(shardID, spelling)) {
 			return entry.Errorf(entry.CodeInvalidProof, "the file does not have the history of key %q in %s", spelling, part.Shard)
 		}
-		expectedHashes[keyHash] = true
 	}
 	for _, key := range part.Keys {
 		if !expectedHashes[key.KeyHash] && epcis.NormalizeIdentifier(string(key.Key)) != epcis.NormalizeIdentifier(expectedKey) {

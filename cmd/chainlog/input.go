@@ -50,3 +50,12 @@ func listKeySpellings(key string) (spellings [][]byte) {
 	}
 	return spellings
 }
+
+// listProvedSpellings returns the spellings that a proof or an audit of key covers. Those of a link with a misplaced qualifier
+// name another object, so it stands only for itself. Its caller refuses it unless an earlier release has stored events under it.
+func listProvedSpellings(key string) [][]byte {
+	if epcis.CheckQueryKey(key) != nil {
+		return [][]byte{[]byte(key)}
+	}
+	return listKeySpellings(key)
+}

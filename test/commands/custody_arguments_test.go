@@ -66,6 +66,18 @@ func TestLinkWithAMisplacedQualifierIsRefusedByQueriesAndErasures(t *testing.T) 
 		}
 	}
 
+	// A proof or an audit of a stored link covers only its own event.
+	proofPath := filepath.Join(t.TempDir(), "stored.json")
+	cluster.MustRun("", "prove", "nl/rtm", "--key", storedLink, "--output", proofPath)
+	for _, arguments := range [][]string{{"verify", proofPath, "--key", storedLink}, {"audit", "nl/rtm", "--key", storedLink}} {
+		if result := cluster.MustRun("", arguments...); strings.Count(result.Stdout, `"type":"scanned"`) != 1 || !strings.Contains(result.Stdout, storedLink) {
+			t.Errorf("expected only the event of %s: %s", storedLink, result)
+		}
+	}
+	if result := cluster.Run("", "verify", proofPath, "--key", product); result.ExitCode == 0 {
+		t.Errorf("the link's proof passes for the product's: %s", result)
+	}
+
 	// A stored event under such a link counts for the product, and so does its erasure.
 	requireEventCount := func(expected int) {
 		t.Helper()
