@@ -14,8 +14,19 @@ Their expected failures stay, so that a change of the behavior is noticed.
 | A port's condition and a concurrent event in its country's shard | The two shards would have to stop together. | [conditions-were-false-or-got-the-wrong-code](../bugs/conditions-were-false-or-got-the-wrong-code.md) |
 | One replica down and another full | Two of three replicas have failed. | Its expected failure, in `reserve_linux_test.go` |
 
-It also agreed to one clause of these known issues, which stay listed for their other clauses or until those are fixed:
-the entries after one that no disk has; a signer that was already replaced in a shard; a tombstone that no copy records; a forged reference that is already saved;
+A second model reviewed three more after their authors had fixed what they could:
+
+| Limit | Why no fix exists | Argument |
+|---|---|---|
+| The entries after one that no disk has | A majority is damaged, and their chain hashes depend on it. | [accepted-gap-deleted-logged-entries](../bugs/accepted-gap-deleted-logged-entries.md) |
+| First disk images on a majority | Every replica has failed, and the disks equal those of a first start. | [first-image-founded-the-country-again](../bugs/first-image-founded-the-country-again.md) |
+| A port whose creation no copy has | Every disk and that chunk are gone. | [restore-dropped-a-port-that-only-the-store-had](../bugs/restore-dropped-a-port-that-only-the-store-had.md) |
+
+It rejected four others. For the backlog of revocations and a node that overstates them, a replica could ask that peer for just the keys of a grant.
+An outbox of 9733fbdfae7e could take the lost port's epoch from the operator, and `restore --upload-missing` could read the running replicas' tombstones.
+
+The first also agreed to one clause of these known issues, which stay listed for their other clauses or until those are fixed:
+a signer that was already replaced in a shard; a tombstone that no copy records; a forged reference that is already saved;
 a spelling that was erased before its index; a broker's first grant during an outage of the country's shard; a late renewal without a pin; and a client that was cut off while all its addresses vanished.
 
 ## Fixes that it proposed for issues that are still open
@@ -26,13 +37,10 @@ None has been tested.
 |---|---|
 | A hold that is opened in another shard during `erase` | Lock the key in the covered shards, or keep the link's hashes until a second check has passed. |
 | A busy container, and a packing under only its child's key | A tombstone target for a whole key up to a position. |
-| A copy of a proposal's file | Submit every file as unsettled. An under-signed file would then exit with 4, not 3, at its first submission. |
 | A copy from c66c6c6 that equals its correction | Read the first payload at query time, for an ambiguous row only. |
 | A signer's rotation in another shard | Verify it from that shard's majority, and refuse the key at admission. |
-| A stolen key under another broker | Drop a former key that any shard reports as another live broker's. |
 | Segments before a lost one | Adopt them as a second range, under their stored heads. |
 | An outbox's hashes | An HMAC under a secret outside the file. |
 | A kept head at an evicted position | Keep every chain hash on the replicas, at 32 bytes an entry. |
-| A full spare that votes | Replace it by a second move. |
 | Colliding proposals | A wider stream number. |
 | The log's time ahead | A root-signed entry that lowers it after a checkpoint. |
