@@ -125,6 +125,9 @@ func TestProposalNeedsTheThresholdOfRootKeys(t *testing.T) {
 		proposal, err := client.LoadProposal(path)
 		testutil.RequireNoError(t, err)
 		results := f.client.SubmitProposal(t.Context(), proposal)
+		if expected == client.Refused {
+			testutil.RequireCode(t, results[0].Err, entry.CodeThresholdNotMet)
+		}
 		for _, result := range results {
 			requireEqual(t, "outcome", result.Outcome, expected)
 			requireEqual(t, "the error names the threshold", strings.Contains(result.Err.Error(), string(entry.CodeThresholdNotMet)), true)

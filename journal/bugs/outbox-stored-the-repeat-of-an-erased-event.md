@@ -12,5 +12,6 @@
 
 **Cost.** After a restore, a line that was repeated offline needs one more repeat.
 
-**Not fixable.** If a restore has lost a keyed request, it is repeated in an outage, and the proxy restarts before that ends, the request is not queued although its outcome was `unknown`. The proxy logs that, and a further repeat appends it.
+**Not fixable.** If a restore has lost a keyed request, it is repeated in an outage, and the proxy restarts before that ends, the request is not queued although its outcome was `unknown`. So it is beyond 64 MiB of repeats. A model's review found that the answer did not differ from that of a queued request; its message now says `not queued`, as does that of `append`
+(`TestUnknownResultStatesThatARepeatIsNotQueued`, `TestPartialRepeatsStopBeforeALineThatWasRepeatedOffline`). The outcome has to stay `unknown`. The proxy also logs the loss, and a further repeat appends it.
 Appending it would need its payload on disk, in a state that the proxy cannot tell from the one with the erased event. `TestLostRepeatIsUploadedAfterARestart` is the expected failure.

@@ -13,4 +13,4 @@ A run that sends a new line is such a version up to its end. `append` passes tho
 
 **Tests.** `TestCorrectedInputIsRepeatedAfterARestore` was the expected failure. `TestPartialRepeatOfACorrectedInputWaitsForTheLinesThatItOmits` covers the wrong guess.
 
-**Cost.** One more bucket in version 3, and a repeat holds its input's IDs in memory. A version that only deletes saved lines looks like a partial repeat, and still needs `--skip-lost` after a restore.
+**Cost.** One more bucket in version 3, and a repeat holds its input's IDs in memory. A version that only deletes saved lines looks like a partial repeat, and still needs `--skip-lost` after a restore: `TestQueueDoesNotWaitForALineThatACorrectionHasDeleted` is the expected failure.

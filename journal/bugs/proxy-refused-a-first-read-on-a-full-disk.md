@@ -10,4 +10,4 @@
 
 **Test.** `TestFirstReadOfAShardIsDeliveredOnAFullDisk`, which also requires that a restarted store knows the cursor.
 
-**Cost.** 32 blocks. A 33rd new shard on a disk that stays full is still refused, as is any if the disk was full at the proxy's first start. Some bound is unavoidable, since each cursor takes space.
+**Cost.** 32 blocks. A 33rd new shard on a disk that stays full is still refused, as is any if the disk was full at the proxy's first start. Some bound is unavoidable, since each cursor takes space. `TestFirstReadIsDeliveredOnAFullDiskWithoutAReserve` is the expected failure.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -299,4 +300,49 @@ func TestQueueDoesNotWaitForALineThatWasMergedWhileItWasQueued(t *testing.T) {
 		f.appendLines(f.writer, AssumeRepeat, "scan1 scan2")
 		f.requireLog("scan1 scan2")
 	})
+}
+
+func TestPartialRepeatsStopBeforeALineThatWasRepeatedOffline(t *testing.T) {
+	t.Parallel()
+	for _, repeats := range [][]string{{"2=scan2", "3=scan3"}, {"3=scan3", "2=scan2"}} {
+		for _, restoresTwice := range []bool{false, true} {
+			testutil.RunBubble(t, func(t *testing.T) {
+				f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+				if f.appendLines(f.writer, AssumeNothing, "1=scan1 2=scan2 3=scan3 4=scan4"); restoresTwice {
+					f.cluster.SetBehavior(fakecluster.Behavior{Log: f.cluster.Log.Fork(f.cluster.Log.GetPosition() - 1)})
+					f.appendLines(f.writer, AssumeNothing, "")
+				}
+				f.cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+				if err := f.appendLines(f.writer, AssumeNothing, "4=scan4").results[0].Err; !restoresTwice && !strings.Contains(fmt.Sprint(err), "not queued") {
+					t.Errorf("the offline repeat has the error %v", err)
+				}
+				f.restoreShard()
+				for _, repeat := range repeats {
+					f.appendLines(f.writer, AssumeNothing, repeat)
+				}
+				if restoresTwice {
+					// scan4 was known to be lost, so its offline repeat was queued.
+					f.requireLog("scan1 scan2 scan3 scan4")
+					return
+				}
+				for _, input := range []string{"", "5=scan5"} {
+					if !f.appendLines(f.writer, AssumeNothing, input).hasFailure {
+						t.Errorf("input %q has succeeded, although scan4 is lost", input)
+					}
+				}
+				f.requireLog("scan1 scan2 scan3")
+				f.appendLines(f.writer, AssumeNothing, "4=scan4")
+				f.requireLog("scan1 scan2 scan3 scan4 scan5")
+			})
+		}
+	}
+}
+
+func TestQueueDoesNotWaitForALineThatACorrectionHasDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendLines(f.writer, AssumeNothing, "scan1 scanTypo scan3")
+	f.appendLines(f.writer, AssumeRepeat, "scan1 scan3")
+	f.restoreShard()
+	testutil.ExpectFailure(t, "entries that a restore has lost", f.appendLines(f.writer, AssumeRepeat, "scan1 scan3").results[1].Err)
 }

@@ -119,7 +119,7 @@ func (r *Run) convertStoredResult(result client.Result) client.Result {
 		result.Err = r.newQueuedError(r.uploadErr)
 	case result.Outcome == client.Saved && !r.outbox.AreReceiptsConfirmed():
 		return client.Result{Outcome: client.Unknown, Err: entry.Errorf(entry.CodeOutcomeUnknown,
-			"an earlier run got position %d, which the shard has not confirmed now; %s (%v)", result.Receipt.Position, r.getRetryAdvice(), r.uploadErr)}
+			"an earlier run got position %d, which the shard has not confirmed now; the repeat is not queued, so %s (%v)", result.Receipt.Position, r.getRetryAdvice(), r.uploadErr)}
 	case result.Outcome == client.Saved:
 		if r.repeatedCount++; r.options.ReceiptDirectory != "" {
 			if _, err := os.Stat(client.GetReceiptPath(r.options.ReceiptDirectory, result.Receipt)); err != nil {

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -164,5 +165,25 @@ func TestRepeatGetsItsReceiptOnceTheShardCanProveIt(t *testing.T) {
 		testutil.ExpectFailure(t, "repeat the request with the same idempotency key", sendRequest())
 		time.Sleep(2 * time.Minute)
 		testutil.RequireNoError(t, sendRequest())
+	})
+}
+
+func TestUnknownResultStatesThatARepeatIsNotQueued(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		cluster := fakecluster.StartInVirtualTime(t, 1)
+		appender := testutil.Must(OpenAppender(cluster.NewClient(cluster.Country.AdminSigner), t.TempDir(), time.Hour))
+		defer appender.Close()
+		content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+		testutil.RequireNoError(t, appender.AppendEvents(t.Context(), cluster.Log.Name, "saved", content).Err)
+		for _, key := range []string{"saved", "new"} {
+			cluster.SetBehavior(fakecluster.Behavior{IsDown: true})
+			err := appender.AppendEvents(t.Context(), cluster.Log.Name, key, content).Err
+			if testutil.RequireCode(t, err, entry.CodeOutcomeUnknown); strings.Contains(err.Error(), "not queued") != (key == "saved") {
+				t.Errorf("the request with key %q has the result %v", key, err)
+			}
+			cluster.SetBehavior(fakecluster.Behavior{})
+			time.Sleep(time.Minute)
+			testutil.RequireNoError(t, appender.AppendEvents(t.Context(), cluster.Log.Name, key, content).Err)
+		}
 	})
 }

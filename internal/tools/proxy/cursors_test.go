@@ -180,3 +180,18 @@ func TestFirstReadOfAShardIsDeliveredOnAFullDisk(t *testing.T) {
 	_, err := NewCursorStore(store.client, disk).BeginRead(t.Context(), fakecluster.Shard, 20, false)
 	testutil.RequireCode(t, err, entry.CodeChainMismatch)
 }
+
+func TestFirstReadIsDeliveredOnAFullDiskWithoutAReserve(t *testing.T) {
+	disk := testutil.MountSmallDisk(t, 1<<20)
+	if disk == "" {
+		return
+	}
+	cluster := fakecluster.Start(t, 1)
+	store := NewCursorStore(cluster.NewClient(cluster.Country.AdminSigner), disk)
+	testutil.FillDisk(t, disk)
+	if store.CreateReserve() == nil {
+		t.Fatal("the full disk had room for the reserve")
+	}
+	recordDelivery := testutil.Must(store.BeginRead(t.Context(), fakecluster.Shard, 0, false))
+	testutil.ExpectFailure(t, "no reserved cursor file is left", recordDelivery(client.Cursor{Position: 1}))
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -113,7 +114,16 @@ func (u *uploader) getUnansweredResult(pending *request, cause error) client.Res
 	if u.isUnqueued(pending) {
 		return newUnqueuedRefusal(cause)
 	}
+	return u.keepUnconfirmedRequest(pending, cause)
+}
+
+// keepUnconfirmedRequest returns the unknown result of a request that is queued, or that an earlier attempt has saved.
+// The file has no events of the latter, so only a further repeat is certain to append it after a restore.
+func (u *uploader) keepUnconfirmedRequest(pending *request, cause error) client.Result {
 	logFailure("keep a repeated request", u.outbox.KeepRepeats(pending.OutboxEntry))
+	if stored, err := u.outbox.GetResult(pending.ID); err == nil && stored.Events == nil {
+		cause = fmt.Errorf("the repeat was not queued, and the earlier receipt is unconfirmed: %w", cause)
+	}
 	return newUnknownResult(cause)
 }
 
@@ -198,8 +208,7 @@ func (u *uploader) uploadBatch(ctx context.Context, batch []*request) (lost []*r
 			lost = append(lost, pending)
 			continue
 		case err != nil || stored.Outcome == client.Unknown || !u.outbox.AreReceiptsConfirmed():
-			logFailure("keep a repeated request", u.outbox.KeepRepeats(pending.OutboxEntry))
-			stored.Result = newUnknownResult(cmp.Or(enqueueErr, uploadErr, err))
+			stored.Result = u.keepUnconfirmedRequest(pending, cmp.Or(enqueueErr, uploadErr, err, stored.Err))
 		}
 		pending.result <- stored.Result
 	}
