@@ -103,13 +103,19 @@ func TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry(t *
 
 // loseAllButAMovedRegistry moves moveCount replicas of the registry, and wipes all nodes but one target, whose state files it damages.
 // runRecovery resumes the registry there, with the position that the last call was offered.
-func loseAllButAMovedRegistry(t *testing.T, moveCount int) (_ *harness.Cluster, survivor *devcluster.Process, runRecovery func() harness.Result) {
+func loseAllButAMovedRegistry(t *testing.T, moveCount int) (_ *harness.Cluster, survivor *devcluster.Process, runRecovery func(flags ...string) harness.Result) {
 	// Only nodes that share a shard of the genesis connect.
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 3 + moveCount, Shards: []entry.ShardName{"nl/rtm", "nl/vli", "nl/ter", "nl/del"}})
+	survivor, runRecovery = moveRegistryAndLoseDisks(t, cluster, 0)
+	return cluster, survivor, runRecovery
+}
+
+// moveRegistryAndLoseDisks implements loseAllButAMovedRegistry. It moves the replicas from firstMovedIndex on to the other nodes.
+func moveRegistryAndLoseDisks(t *testing.T, cluster *harness.Cluster, firstMovedIndex int) (survivor *devcluster.Process, runRecovery func(flags ...string) harness.Result) {
 	replicas, others := partitionNodes(t, cluster, "nl/_registry")
 	survivor = others[0]
 	for index, target := range others {
-		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[index].Name, "--to", target.Name)
+		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[firstMovedIndex+index].Name, "--to", target.Name)
 	}
 	cluster.MustRun("", "status", "--wait")
 	cluster.MustRun("", "compact", "nl/*") // wipes the write-ahead logs
@@ -121,8 +127,8 @@ func loseAllButAMovedRegistry(t *testing.T, moveCount int) (_ *harness.Cluster, 
 	cluster.MustStart(cluster.Nodes...)
 	keyFile := filepath.Join(filepath.Dir(survivor.Command[slices.Index(survivor.Command, "--config")+1]), "node.key")
 	acceptance, offer := "nl/_registry=0", regexp.MustCompile(`nl/_registry=\d+`)
-	return cluster, survivor, func() harness.Result {
-		result := cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", acceptance, "--key-file", keyFile, "--timeout", "15s")
+	return survivor, func(flags ...string) harness.Result {
+		result := cluster.Run("", append([]string{"recover", "nl/_registry", "--accept-loss-after", acceptance, "--key-file", keyFile, "--timeout", "15s"}, flags...)...)
 		t.Log(result)
 		acceptance = cmp.Or(offer.FindString(result.Stderr), acceptance)
 		return result
@@ -138,6 +144,25 @@ func TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged(t *testing.T) {
 		t.Errorf("the registry has lost its move to %s", survivor.Name)
 	}
 	cluster.MustRun("", "shard", "create", "nl/ams")
+}
+
+func TestRegistryResumesFromAMovedReplicaThatSharesNoFirstShardWithARunningNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 4})
+	replicas, _ := partitionNodes(t, cluster, "nl/_registry")
+	survivor, runRecovery := moveRegistryAndLoseDisks(t, cluster, 2)
+	refusal := "nodes " + replicas[2].Name + " do not answer node " + survivor.Name
+	var err error
+	harness.WaitUntil(t, "recover succeeds, or takes a running node for absent", func() bool {
+		result := runRecovery()
+		if strings.Contains(result.Stderr, refusal) {
+			err = errors.New(result.Stderr)
+		}
+		return result.ExitCode == 0 || err != nil
+	})
+	testutil.ExpectFailure(t, refusal, err)
+	harness.WaitUntil(t, "the registry is recovered", func() bool { return runRecovery("--lost-node", replicas[2].Name).ExitCode == 0 })
+	cluster.MustRun("", "status", "nl/_registry", "--wait")
 }
 
 func TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead(t *testing.T) {

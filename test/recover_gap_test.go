@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -13,14 +12,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{})
+// createGap stops all nodes. Only the write-ahead logs of the first two then have the entries of appendAfterGap, which include
+// markers, and no disk has the entry before those.
+func createGap(t *testing.T, cluster *harness.Cluster, appendAfterGap func(), markers ...string) {
+	t.Helper()
 	survivors, images := cluster.Nodes[:2], []string{t.TempDir(), t.TempDir()}
 	getShardPath := func(process *devcluster.Process) string {
 		return filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm")
 	}
-	receipts := appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "compact", "nl/rtm") // syncs the stores
 	for index, process := range survivors {
 		process.Stop()
@@ -33,12 +32,13 @@ func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing
 		cluster.MustRun("", "status", "--wait")
 		cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
 		cluster.Nodes[2].Stop()                  // so that each receipt needs both survivors
-		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
-		cluster.MustRun(`{"key":"kept","type":"gate_in","payload":"kept-payload"}`, "append", "nl/rtm")
+		appendAfterGap()
 		isLogged := true
 		for _, process := range survivors {
 			process.Kill()
-			isLogged = isLogged && len(findWriteAheadFiles(process, "erased-payload")) > 0 && len(findWriteAheadFiles(process, "kept-payload")) > 0
+			for _, marker := range markers {
+				isLogged = isLogged && len(findWriteAheadFiles(process, marker)) > 0
+			}
 		}
 		cluster.MustStart(cluster.Nodes[2])
 		return isLogged
@@ -47,6 +47,37 @@ func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing
 	for index, process := range survivors {
 		testutil.RequireNoError(t, errors.Join(os.RemoveAll(getShardPath(process)), os.CopyFS(getShardPath(process), os.DirFS(images[index]))))
 	}
+}
+
+func TestAcceptedGapAppliesTheTombstonesOfTheWriteAheadLogsToTheQuarantine(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 3)
+	createGap(t, cluster, func() {
+		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
+		cluster.MustRun(`{"key":"kept","type":"gate_in","payload":"kept-payload"}`, "append", "nl/rtm")
+		cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"later-payload"}`, "append", "nl/rtm")
+	}, "erased-payload", "kept-payload", "later-payload")
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "hold entries that may be receipts", "nl/rtm")
+	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
+	quarantine := getQuarantinePath(cluster.GetNode(harness.DecodeLine[struct{ Node string }](t, result).Node))
+	harness.WaitUntil(t, "the other shards resume", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
+	waitUntilCompactNames(t, cluster, quarantine, func() bool { return !hasFileWithText(t, quarantine, "erased-payload") })
+	if !hasFileWithText(t, quarantine, "kept-payload") || !hasFileWithText(t, quarantine, "later-payload") {
+		t.Error("the quarantine lacks an event that is not erased")
+	}
+}
+
+func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	survivors, receipts := cluster.Nodes[:2], appendForReceipts(t, cluster, 3)
+	createGap(t, cluster, func() {
+		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
+		cluster.MustRun(`{"key":"kept","type":"gate_in","payload":"kept-payload"}`, "append", "nl/rtm")
+	}, "erased-payload", "kept-payload")
 	// Each log then has one of the two events.
 	corruptWriteAheadLog(t, survivors[0], "erased-payload")
 	corruptWriteAheadLog(t, survivors[1], "kept-payload")
@@ -66,10 +97,7 @@ func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing
 
 	waitForProblem(t, cluster, "records_quarantined")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
-	harness.WaitUntil(t, "compact names the quarantine, and has erased the event", func() bool {
-		result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s")
-		return strings.Contains(result.Stderr, quarantine) && !hasFileWithText(t, keeper.DataDirectory, "erased-payload")
-	})
+	waitUntilCompactNames(t, cluster, quarantine, func() bool { return !hasFileWithText(t, keeper.DataDirectory, "erased-payload") })
 	if !hasFileWithText(t, quarantine, "kept-payload") {
 		t.Error("the quarantine lacks the event that is not erased")
 	}

@@ -216,9 +216,17 @@ func getQuarantinePath(process *devcluster.Process) string {
 func waitForErasureInQuarantine(t *testing.T, cluster *harness.Cluster, payload string) {
 	t.Helper()
 	quarantine := getQuarantinePath(cluster.Nodes[0])
+	waitUntilCompactNames(t, cluster, quarantine, func() bool { return !hasFileWithText(t, quarantine, payload) })
+}
+
+// waitUntilCompactNames runs compact, which fails only at its timeout, with a growing one until it names quarantine and isErased holds.
+func waitUntilCompactNames(t *testing.T, cluster *harness.Cluster, quarantine string, isErased func() bool) {
+	t.Helper()
+	timeoutSeconds := 0
 	harness.WaitUntil(t, "compact names the quarantine, and has erased its event", func() bool {
-		result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s")
-		return result.ExitCode != 0 && strings.Contains(result.Stderr, quarantine) && !hasFileWithText(t, quarantine, payload)
+		timeoutSeconds += 2
+		result := cluster.Run("", "compact", "nl/rtm", "--timeout", fmt.Sprint(timeoutSeconds, "s"))
+		return result.ExitCode != 0 && strings.Contains(result.Stderr, quarantine) && isErased()
 	})
 }
 
@@ -257,7 +265,8 @@ func TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine(t *testing.T
 	testutil.ExpectFailure(t, "keeps the damaged record", err)
 
 	testutil.RequireNoError(t, os.RemoveAll(quarantine))
-	harness.WaitUntil(t, "erase refuses a key without events", func() bool { return cluster.Run("", "erase", "nl/rtm", "--key", "unknown").ExitCode == 3 })
+	cluster.MustRun("", "status", "--wait")
+	cluster.Run("", "erase", "nl/rtm", "--key", "unknown").RequireExitCode(t, 3)
 }
 
 // corruptRecordsOfKey invalidates the checksum of each record with key on process, which must be stopped.

@@ -12,7 +12,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 func newRecoverCommand(app *application) *cobra.Command {
@@ -25,7 +27,8 @@ func newRecoverCommand(app *application) *cobra.Command {
 		Long: `Resumes a shard from the most recent log on the nodes that answer. Run it only when 'status' names it:
 after a reboot with a node gone for good, or when a majority has lost its data. A majority of the
 nodes must run, even with empty disks. A shard that has a leader is left alone. 'nl/*' includes
-the registry. Damaged records are repaired from any intact copy, and later ones come from the object store.
+the registry, which resumes before each shard with an accepted loss. Damaged records are repaired from
+any intact copy, and later ones come from the object store.
 
 It refuses if it cannot rule out the loss of a receipt, and names the flag that accepts that loss:
 
@@ -76,29 +79,12 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 				}
 			}
 			return app.runOperation(command.Context(), shards[0].GetCountry(), nil, func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-				runRecovery := func(shard entry.ShardName) error {
-					if isDryRun {
-						return app.printRecoveryPlan(ctx, countryOperator, shard, getOptions(shard))
-					}
-					return app.recoverShard(ctx, countryOperator, shard, getOptions(shard))
-				}
-				// A shard whose move only the object store's registry has refuses until the registry has given that up.
-				registryName := entry.GetRegistryName(countryOperator.Country)
-				recoverRegistry := sync.OnceValue(func() error { return runRecovery(registryName) })
-				if getOptions(registryName).AcceptLossAfter != nil {
-					_ = recoverRegistry() // MapShards reports the result.
-				}
-				failures := client.MapShards(shards, func(shard entry.ShardName) error {
-					if shard == registryName {
-						return recoverRegistry()
-					}
-					return runRecovery(shard)
-				})
+				failures := app.recoverShards(ctx, countryOperator, shards, getOptions, isDryRun)
 				// The nodes do this too, but later, and only with a split that is still valid.
 				if index := slices.Index(shards, entry.ShardName(countryOperator.Country)); index >= 0 && failures[index] == nil && !isDryRun {
 					failures = append(failures, countryOperator.RepeatLostSplits(ctx))
 				}
-				return errors.Join(failures...)
+				return joinRecoveryFailures(failures)
 			})
 		},
 	}
@@ -109,15 +95,70 @@ A head that the shard does not reach, or whose shard is gone, makes it exit with
 	return command
 }
 
-func (app *application) printRecoveryPlan(ctx context.Context, countryOperator *operator.Operator, shard entry.ShardName, options operator.RecoveryOptions) error {
-	preview, err := countryOperator.PlanRecovery(ctx, shard, options)
-	if err != nil {
-		return err
+// joinRecoveryFailures puts the failures that only follow from the registry's last, since the first decides the exit code.
+func joinRecoveryFailures(failures []error) error {
+	var causes, consequences []error
+	for _, failure := range failures {
+		if failure != nil && strings.Contains(failure.Error(), recovery.StaleRegistryReason) {
+			consequences = append(consequences, failure)
+		} else {
+			causes = append(causes, failure)
+		}
 	}
+	return errors.Join(append(causes, consequences...)...)
+}
+
+// recoverShards returns the failure of each of shards. If they include the registry, a data shard with an accepted loss
+// follows it, since its recovery may find later moves.
+func (app *application) recoverShards(ctx context.Context, countryOperator *operator.Operator, shards []entry.ShardName, getOptions func(entry.ShardName) operator.RecoveryOptions, isDryRun bool) []error {
+	registryName := entry.GetRegistryName(countryOperator.Country)
+	// runRecovery reports whether the shard runs, or would after the dry run's plan.
+	runRecovery := func(shard entry.ShardName, options operator.RecoveryOptions, followsRegistry bool) (bool, error) {
+		if !isDryRun {
+			err := app.recoverShard(ctx, countryOperator, shard, options)
+			return err == nil, err
+		}
+		preview, err := countryOperator.PlanRecovery(ctx, shard, options)
+		if err != nil {
+			return false, err
+		}
+		if followsRegistry && strings.Contains(preview.Refusal, recovery.StaleRegistryReason) {
+			preview.Refusal = ""
+		}
+		app.printRecoveryPlan(shard, preview)
+		return preview.Refusal == "", nil
+	}
+	registryOptions := getOptions(registryName)
+	recoverRegistry := sync.OnceValues(func() (bool, error) { return runRecovery(registryName, registryOptions, false) })
+	return client.MapShards(shards, func(shard entry.ShardName) (err error) {
+		options, followsRegistry := getOptions(shard), false
+		switch {
+		case shard == registryName:
+			_, err = recoverRegistry()
+			return err
+		case !slices.Contains(shards, registryName):
+			state, err := countryOperator.Client.GetCachedRegistry(ctx, countryOperator.Country)
+			if err != nil {
+				return err
+			}
+			options.IsRegistryRefused = slices.ContainsFunc(registryOptions.KnownHeads, func(head proof.Head) bool { return head.Size > state.GetPosition() })
+		case len(options.KnownHeads) > 0 || len(options.LostNodes) > 0 || options.AcceptLossAfter != nil || registryOptions.AcceptLossAfter != nil:
+			followsRegistry, _ = recoverRegistry()
+			if options.IsRegistryRefused = !followsRegistry; followsRegistry && !isDryRun {
+				// The nodes copy the recovered registry with its first head. A node that lacks it refuses by itself.
+				_, _ = countryOperator.Client.GetConfirmedRegistry(ctx, countryOperator.Country)
+			}
+		}
+		_, err = runRecovery(shard, options, followsRegistry)
+		return err
+	})
+}
+
+func (app *application) printRecoveryPlan(shard entry.ShardName, preview operator.RecoveryPreview) {
 	result := map[string]any{"shard": shard, "recovered": false, "grants_to_review": app.reviewGrants(shard, preview.Review)}
 	if preview.NodeName == "" {
 		app.printResult(result, "%s has a leader and was left alone", shard)
-		return nil
+		return
 	}
 	result["node"], result["plan"] = preview.NodeName, preview.Plan
 	text := formatRecoveryPlan(&preview.Plan)
@@ -125,7 +166,6 @@ func (app *application) printRecoveryPlan(ctx context.Context, countryOperator *
 		result["refusal"], text = preview.Refusal, fmt.Sprintf("%s\nWith these flags, recover refuses: %s", text, preview.Refusal)
 	}
 	app.printResult(result, "%s would continue from the log on %s%s", shard, preview.NodeName, text)
-	return nil
 }
 
 // formatRecoveryPlan returns "" for the nil plan of a node that reports none.

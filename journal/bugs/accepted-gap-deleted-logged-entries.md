@@ -8,11 +8,11 @@
 
 **Fix.** Before a recovery applies its plan, its node fetches the logged entries of each node that has some after a gap, and adds its own. It copies those to its quarantine whose sequence number the kept history has not reached.
 A first version let each node copy all entries after the kept Raft log. That reported a quarantine although a salvaged store had every one of them.
-They have no positions, so the file is a plain page of records. Every tombstone of a whole key is applied to it, also an earlier one.
+They have no positions, so the file is a plain page of records. The tombstones of whole keys [that follow them](quarantine-erased-events-after-their-tombstone.md) are applied to it.
 
 **Tests.** `TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine`, `TestLostEntriesAreThoseThatThePlanLacks` and `TestRepeatedQuarantineOfEntriesRestoresNoErasedEvent`.
 
-**Cost.** The peers' call `FetchLoggedEntries`, and the file `entries`, for which the recovery needs space. The entries of a node that runs an earlier release, or does not answer, are not kept.
+**Cost.** The peers' call `FetchLoggedEntries`, and the file `entries`, for which the recovery needs space. The entries of a node that is named as lost and does not serve them are not kept.
 `status` and `compact` fail until the directory is removed.
 
 **What no fix reaches.** Those receipts do not hold in the recovered shard; [the argument](recover-ignored-entries-that-replaced-a-log.md#what-no-fix-reaches) needs damage to a majority.

@@ -10,4 +10,4 @@
 
 **Test.** `TestErasureReachesAQuarantineWhoseForkIsEvicted`.
 
-**Cost.** In that case, a key that was erased before the fork and then used again loses its later events in the quarantine too.
+**Cost.** A key that was used again lost its later events too, until [timestamps ordered them](quarantine-erased-events-after-their-tombstone.md).

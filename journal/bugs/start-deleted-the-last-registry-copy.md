@@ -20,5 +20,6 @@ They now fetch from their leader too. If the node's copy rejects the head, it ta
 **Still open.** A node takes part only in replica sets that a signed head shows, and only the new set can sign one. So a damaged copy is used only up to a move of the registry itself
 (`TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry`), and a registry whose majority has moved gets no head if every state file is damaged (`TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead`).
 Both are expected failures. Continuing through the move was rejected: if one of the common nodes is gone, the recovered registry would never get a head. A fix needs nodes that adopt an unsigned placement on an operator's word.
+Without a signed head, only nodes that share a shard of the genesis connect, so another running node must be named as lost (`TestRegistryResumesFromAMovedReplicaThatSharesNoFirstShardWithARunningNode`, an expected failure).
 
 **Cost.** One directory in the quarantine for each damaged copy, the peers' call `FetchDamagedRegistry`, and one field of a node's status.

@@ -19,9 +19,12 @@ func TestErasureReachesAQuarantineWhoseForkIsEvicted(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 }})
 	lost := cluster.Nodes[2]
 	cluster.MustRun(`{"key":"erased","type":"scanned"}`, "append", shard)
+	cluster.MustRun(`{"key":"reused","type":"scanned"}`, "append", shard)
+	cluster.MustRun("", "erase", shard, "--key", "reused")
 	cluster.MustRun("", "backup", "nl/*", backup)
 	appendSegment(t, cluster)
 	waitUntilEvicted(t, lost)
+	cluster.MustRun(`{"key":"reused","type":"scanned","payload":"MARKER-reused"}`, "append", shard)
 	cluster.MustRun(oldEvents, "append", shard)
 	cluster.MustRun("", "compact", shard) // syncs every replica
 	lost.Stop()
@@ -47,7 +50,9 @@ func TestErasureReachesAQuarantineWhoseForkIsEvicted(t *testing.T) {
 		cluster.Run("", "compact", shard, "--timeout", "2s")
 		return !strings.Contains(readQuarantine(), "MARKER-erased")
 	})
-	if !strings.Contains(readQuarantine(), "MARKER-kept") {
-		t.Error("the quarantine lacks the event that is not erased")
+	for _, marker := range []string{"MARKER-kept", "MARKER-reused"} {
+		if !strings.Contains(readQuarantine(), marker) {
+			t.Errorf("the quarantine lacks the event with %s, which is not erased", marker)
+		}
 	}
 }

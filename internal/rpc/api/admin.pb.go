@@ -1323,8 +1323,11 @@ type RecoverRequest struct {
 	LostNodes []string `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// Accepts the loss of the entries that no node holds, if the log ends at exactly this position.
 	AcceptLossAfter *uint64 `protobuf:"varint,4,opt,name=accept_loss_after,json=acceptLossAfter,proto3,oneof" json:"accept_loss_after,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The caller's recovery of the registry has failed, or the caller has a head beyond that registry.
+	// A data shard then accepts no loss while the registry has no leader.
+	IsRegistryRefused bool `protobuf:"varint,5,opt,name=is_registry_refused,json=isRegistryRefused,proto3" json:"is_registry_refused,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -1383,6 +1386,13 @@ func (x *RecoverRequest) GetAcceptLossAfter() uint64 {
 		return *x.AcceptLossAfter
 	}
 	return 0
+}
+
+func (x *RecoverRequest) GetIsRegistryRefused() bool {
+	if x != nil {
+		return x.IsRegistryRefused
+	}
+	return false
 }
 
 type RecoverResponse struct {
@@ -2149,13 +2159,14 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"F\n" +
 	"\x14StoreRecordsResponse\x12.\n" +
-	"\aproblem\x18\x01 \x01(\v2\x14.chainlog.v1.ProblemR\aproblem\"\xa2\x01\n" +
+	"\aproblem\x18\x01 \x01(\v2\x14.chainlog.v1.ProblemR\aproblem\"\xd2\x01\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\fR\x05heads\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x12/\n" +
-	"\x11accept_loss_after\x18\x04 \x01(\x04H\x00R\x0facceptLossAfter\x88\x01\x01B\x14\n" +
+	"\x11accept_loss_after\x18\x04 \x01(\x04H\x00R\x0facceptLossAfter\x88\x01\x01\x12.\n" +
+	"\x13is_registry_refused\x18\x05 \x01(\bR\x11isRegistryRefusedB\x14\n" +
 	"\x12_accept_loss_after\"g\n" +
 	"\x0fRecoverResponse\x12%\n" +
 	"\x0eprevious_state\x18\x01 \x01(\tR\rpreviousState\x12-\n" +

@@ -59,21 +59,32 @@ func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, na
 		return nil
 	}
 	var logs []*storage.QuarantinedLog
+	// The recovered shard lacks the tombstones that only the write-ahead logs had.
+	var logged []storage.Tombstone
+	var loggedErr error
+	if after == 0 {
+		logged, loggedErr = n.env.Store.ListQuarantinedTombstones(name, shardID)
+	}
+	query := client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}
 	hasEntries, err := n.env.Store.HasQuarantinedEntries(directory)
 	if hasEntries {
-		err = eraseInBatches(logClient.FindRecords(ctx, name, client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}), func(targets []entry.Target) error {
-			return n.env.Store.EraseQuarantinedEntries(directory, shardID, targets)
-		})
+		erase := func(tombstones []storage.Tombstone) error {
+			return n.env.Store.EraseQuarantinedEntries(directory, shardID, tombstones)
+		}
+		if len(logged) > 0 {
+			err = erase(logged)
+		}
+		err = errors.Join(err, eraseInBatches(logClient.FindRecords(ctx, name, query), erase))
 	} else if err == nil {
 		logs, err = n.env.Store.OpenQuarantinedLogs(ctx, directory, shardID)
 	}
 	for _, log := range logs {
 		if after == 0 {
-			err = errors.Join(err, log.Compact(ctx))
+			err = errors.Join(err, log.Compact(ctx), applyLoggedTombstones(ctx, log, logged))
 		}
-		err = errors.Join(err, applyTombstonesToQuarantine(ctx, logClient, name, log, client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}))
+		err = errors.Join(err, applyTombstonesToQuarantine(ctx, logClient, name, log, query))
 	}
-	if err != nil {
+	if err = errors.Join(err, loggedErr); err != nil {
 		return err
 	}
 	if progress.heads == nil {
@@ -83,33 +94,63 @@ func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, na
 	return nil
 }
 
-// eraseInBatches passes the targets of tombstones to erase.
-func eraseInBatches(tombstones iter.Seq2[client.Record, error], erase func([]entry.Target) error) error {
-	var targets []entry.Target
-	for record, err := range tombstones {
+// applyLoggedTombstones applies those of logged that follow log. It has the others itself, if they are of its history.
+func applyLoggedTombstones(ctx context.Context, log *storage.QuarantinedLog, logged []storage.Tombstone) error {
+	if len(logged) == 0 {
+		return nil
+	}
+	_, last, err := log.ReadTimestamps(ctx)
+	if err != nil {
+		return err
+	}
+	return log.EraseAbandoned(ctx, listTargets(slices.DeleteFunc(slices.Clone(logged), func(tombstone storage.Tombstone) bool { return tombstone.Timestamp < last })))
+}
+
+func listTargets(tombstones []storage.Tombstone) (targets []entry.Target) {
+	for _, tombstone := range tombstones {
+		targets = append(targets, tombstone.Targets...)
+	}
+	return targets
+}
+
+// eraseInBatches passes the tombstones of records to erase.
+func eraseInBatches(records iter.Seq2[client.Record, error], erase func([]storage.Tombstone) error) error {
+	var tombstones []storage.Tombstone
+	targetCount := 0
+	for record, err := range records {
 		if err != nil {
 			return err
 		}
-		if targets = append(targets, record.Entry.Tombstone.Targets...); len(targets) >= maxAbandonedTargetCount {
-			if err := erase(targets); err != nil {
+		tombstones = append(tombstones, storage.Tombstone{Position: record.Position, Timestamp: record.Timestamp, Targets: record.Entry.Tombstone.Targets})
+		if targetCount += len(record.Entry.Tombstone.Targets); targetCount >= maxAbandonedTargetCount {
+			if err := erase(tombstones); err != nil {
 				return err
 			}
-			targets = nil
+			tombstones, targetCount = nil, 0
 		}
 	}
-	if len(targets) == 0 {
+	if targetCount == 0 {
 		return nil
 	}
-	return erase(targets)
+	return erase(tombstones)
 }
 
 // applyTombstonesToQuarantine erases from log what the tombstones of query name, except those that its history is known to have.
 // It keeps the events at the positions after the last common one, which are not those that a tombstone names.
 func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, name entry.ShardName, log *storage.QuarantinedLog, query client.Query) (firstErr error) {
 	first := log.Positions.From
+	readFirstTimestamp := sync.OnceValues(func() (int64, error) {
+		timestamp, _, err := log.ReadTimestamps(ctx)
+		return timestamp, err
+	})
 	isCommon := func(record client.Record) (bool, error) {
-		if record.Position < first || record.Position > log.Positions.To {
+		if record.Position > log.Positions.To {
 			return false, nil
+		}
+		if record.Position < first {
+			// No chain hash is left to compare. Whichever history has such a record, it precedes the local ones.
+			timestamp, err := readFirstTimestamp()
+			return record.Timestamp < timestamp, err
 		}
 		chainHash, err := log.GetChainHash(record.Position)
 		return chainHash == record.ChainHash, err
@@ -138,8 +179,8 @@ func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, 
 			}
 		}
 	}
-	err := eraseInBatches(laterTombstones, func(targets []entry.Target) error {
-		err := log.EraseAbandoned(ctx, slices.DeleteFunc(targets, func(target entry.Target) bool { return target.Position != 0 && target.Position >= findFirstAbandoned() }))
+	err := eraseInBatches(laterTombstones, func(tombstones []storage.Tombstone) error {
+		err := log.EraseAbandoned(ctx, slices.DeleteFunc(listTargets(tombstones), func(target entry.Target) bool { return target.Position != 0 && target.Position >= findFirstAbandoned() }))
 		firstErr = cmp.Or(firstErr, err) // Damage in one segment must not stop the later batches.
 		return nil
 	})

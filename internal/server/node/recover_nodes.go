@@ -81,13 +81,21 @@ func findShardStatus(status *api.GetStatusResponse, name entry.ShardName) *api.S
 	return nil
 }
 
-func (n *Node) hasRegistryLeader(statuses nodeStatuses) bool {
-	hosted, name := n.findRegistryReplica(), n.registry.GetVersion().GetName()
-	hasLeader := hosted != nil && hosted.GetStatus().Leader != ""
-	for _, status := range statuses {
-		hasLeader = hasLeader || findShardStatus(status, name).GetLeader() != ""
+// findRegistryLeader returns the last position that a replica of the registry which knows a leader has applied.
+func (n *Node) findRegistryLeader(statuses nodeStatuses) (position uint64, hasLeader bool) {
+	var reports []*api.ShardStatus
+	if hosted := n.findRegistryReplica(); hosted != nil {
+		reports = append(reports, hosted.GetStatus())
 	}
-	return hasLeader
+	for _, status := range statuses {
+		reports = append(reports, findShardStatus(status, n.registry.GetVersion().GetName()))
+	}
+	for _, report := range reports {
+		if report.GetLeader() != "" {
+			position, hasLeader = max(position, report.Position), true
+		}
+	}
+	return position, hasLeader
 }
 
 // checkRegistryCopies fails if a node that does not answer may have a longer copy of the registry than version,
@@ -106,7 +114,7 @@ func (n *Node) checkRegistryCopies(version *registrycopy.Version, statuses nodeS
 			absentNames = append(absentNames, node.Name)
 		}
 	}
-	if len(absentNames) == 0 || n.hasRegistryLeader(statuses) && !name.IsRegistry() {
+	if _, hasLeader := n.findRegistryLeader(statuses); len(absentNames) == 0 || hasLeader && !name.IsRegistry() {
 		return nil
 	}
 	return entry.Errorf(entry.CodeUnsafeChange, "nodes %[1]s do not answer node %[2]s, and may hold a longer copy of the registry, or a replica that only such a copy lists; "+

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
@@ -29,11 +30,16 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 	if err != nil {
 		return nil, evidence, err
 	}
-	if evidence.MissingStoreErr = n.checkPeerStores(statuses); !hosted.GetName().IsRegistry() {
-		evidence.MayLackRegistryEntries = !n.hasRegistryLeader(statuses)
-		return request, evidence, nil
-	}
 	version := n.registry.GetVersion()
+	evidence.MissingStoreErr, evidence.DamagedCopies = n.checkPeerStores(statuses), n.listDamagedRegistryCopies(statuses)
+	if !hosted.GetName().IsRegistry() {
+		position, hasLeader := n.findRegistryLeader(statuses)
+		evidence.MayLackRegistryEntries, evidence.IsRegistryRefused = !hasLeader || version.Size < position, message.IsRegistryRefused
+		if evidence.RegistryEnd = (batch.Anchor{Position: version.Size, ChainHash: getRegistryID(version.State)}); evidence.MayLackRegistryEntries && version.Size > 0 {
+			evidence.RegistryEnd.ChainHash, err = n.registry.GetStore().GetChainHash(version.Size)
+		}
+		return request, evidence, err
+	}
 	ownShards, err := n.env.Store.ListShards()
 	if err != nil {
 		return nil, evidence, err
@@ -52,7 +58,6 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 			addStoredShard(entry.ShardName(name), status.NodeName)
 		}
 	}
-	evidence.DamagedCopies = n.listDamagedRegistryCopies(statuses)
 	evidence.RegistryCopy = &recovery.RegistryCopy{Records: storage.Copy{Records: n.registry.GetStore()}, TrustedSets: append(version.ListSetDigests(), n.config.TrustedReplicaSets...)}
 	if version.Size > 0 {
 		evidence.RegistryCopy.Head, err = proof.ParseHead(version.Note)

@@ -53,8 +53,12 @@ type NodeEvidence struct {
 	RegistryCopy *RegistryCopy
 	// DamagedCopies are those of the registry, on any node.
 	DamagedCopies []DamagedCopy
-	// MayLackRegistryEntries means that the shard is not a registry, and that its registry has no leader.
+	// MayLackRegistryEntries means that the shard is not a registry, and that its registry has no leader or has applied records after
+	// RegistryEnd, which is the last record of the node's copy.
 	MayLackRegistryEntries bool
+	RegistryEnd            batch.Anchor
+	// IsRegistryRefused is that of the operator's request.
+	IsRegistryRefused bool
 	// MissingStoreErr, unless nil, names a peer that has an object store which this node lacks.
 	MissingStoreErr error
 	// StoredShards maps each data shard that a node stores to that node's name. It is nil unless the shard is a registry.
@@ -115,7 +119,7 @@ func Collect(ctx context.Context, input Input) (*Evidence, error) {
 	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review, StoredShards: input.StoredShards}
 	// Decide refers any other node to the one with the most recent log.
 	if input.Review.CheckLogRecency() == nil || input.Store.GetSalvagedPosition() > applied {
-		evidence.Store = c.collectStoreContent(ctx)
+		evidence.Store, evidence.LaterRegistryErr = c.collectStoreContent(ctx), c.findLaterRegistry(ctx)
 	}
 	c.sizes = slices.Sorted(slices.Values(append(c.sizes, evidence.Store.listComparedSizes()...)))
 	evidence.Applied = c.buildLoggedHistory(input.Applied)
@@ -326,7 +330,7 @@ func (c *collector) addExtensions(ctx context.Context, prefix *Prefix) {
 			prefix.Extensions = []Extension{extension}
 		}
 	}
-	if prefix.RegistryErr == nil {
+	if c.RegistryCopy != nil && prefix.RegistryErr == nil {
 		c.addDamagedCopies(ctx, prefix)
 	}
 }

@@ -38,7 +38,7 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	if recencyErr != nil {
 		return nil, cmp.Or(d.Survey.CheckAnswers(), lossErr)
 	}
-	return plan, cmp.Or(d.Survey.CheckAnswers(), d.checkObjectStore(plan, lossErr))
+	return plan, cmp.Or(d.Survey.CheckAnswers(), d.checkObjectStore(plan, lossErr), d.checkRegistry(plan))
 }
 
 type decision struct {

@@ -24,7 +24,9 @@ type Evidence struct {
 	NodeName string
 	// StoredShards is that of NodeEvidence.
 	StoredShards map[entry.ShardName]string
-	Survey       Survey
+	// LaterRegistryErr, unless nil, is why a longer registry may yet replace the one that places this data shard.
+	LaterRegistryErr error
+	Survey           Survey
 	// Applied is the replica's applied records, and Log those followed by the unapplied entries of its Raft log.
 	Applied, Log History
 	// CommittedPosition is the last position of Log that is known to be committed.

@@ -188,9 +188,6 @@ func (c *collector) collectStoreContent(ctx context.Context) StoreContent {
 		return stored.StoreContent
 	}
 	stored.readOwner(ctx, c.Store.GetObjectStore(), c.Registry, c.Request.Shard)
-	if c.MayLackRegistryEntries && c.Begun == nil {
-		stored.addFailure(c.findLaterMove(ctx))
-	}
 	switch {
 	case c.Begun != nil:
 	case c.RegistryCopy != nil:
@@ -199,30 +196,6 @@ func (c *collector) collectStoreContent(ctx context.Context) StoreContent {
 		stored.addFailure(stored.addShardHistories(ctx, c.Input))
 	}
 	return stored.StoreContent
-}
-
-// findLaterMove fails if the registry of the store's owner has a replica set of the shard that the node's lacks. The shard
-// would resume on nodes whose heads that registry rejects.
-func (c *collector) findLaterMove(ctx context.Context) error {
-	definition, _ := c.Registry.GetShard(c.Registry.GetName())
-	location := archive.Location{Bucket: c.Store.GetObjectStore(), Shard: definition.Name, ShardID: definition.ID}
-	var stored storedHistories
-	// The shard's own objects show a store that fails.
-	_ = stored.addUntilStable(ctx, location, func(found *storedHistories) error {
-		return found.readRegistryHistories(ctx, location, c.Registry.ListSetDigests())
-	})
-	if len(stored.Histories) > 0 {
-		stored.readOwner(ctx, location.Bucket, c.Registry, definition.Name)
-	}
-	known, _ := c.Registry.GetShard(c.Request.Shard)
-	for _, history := range stored.Histories {
-		later, _ := history.state.GetRegistry().GetShard(known.Name)
-		isCurrent := history.EpochNumber == stored.getOwnerEpoch() && history.EpochNumber >= c.Registry.GetEpochNumber()
-		if isCurrent && later.ID == known.ID && len(later.ReplicaSets) > len(known.ReplicaSets) {
-			return fmt.Errorf("its registry, which ends at position %d, has moved shard %s since; recover %s first", history.Position, known.Name, definition.Name)
-		}
-	}
-	return nil
 }
 
 // hasAppliedAllObjects reports whether the names of the objects and chunks show that the store has only applied records.

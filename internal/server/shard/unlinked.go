@@ -43,6 +43,14 @@ func (s *Runner) fetchLoggedEntries(ctx context.Context, number replica.NodeID) 
 	}
 }
 
+func newLoggedEntriesRefusal(nodeName string, cause error) error {
+	code, remedy := entry.CodeUnavailable, "run recover again"
+	if connect.CodeOf(cause) == connect.CodeUnimplemented {
+		code, remedy = entry.CodeUnsafeChange, "upgrade that node"
+	}
+	return entry.Errorf(code, "cannot copy the entries that the recovery gives up from the write-ahead log of node %[1]s: %[2]v; %[3]s, or to discard them add --lost-node %[1]s", nodeName, cause, remedy)
+}
+
 // quarantineLostEntries keeps the entries of the write-ahead logs that plan gives up. It must precede recovery.Apply.
 func (s *Runner) quarantineLostEntries(ctx context.Context, plan *recovery.Plan, request replica.RecoveryRequest) error {
 	numbers := request.Review.ListUnlinkedNodes()
@@ -56,10 +64,8 @@ func (s *Runner) quarantineLostEntries(ctx context.Context, plan *recovery.Plan,
 		if err == nil {
 			records, err = entry.DecodeRecords(entry.GenesisPosition, page)
 		}
-		// An earlier release does not serve them. The refusal has told the operator to copy its disk.
-		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented && !slices.Contains(request.LostNodes, number) {
-			return entry.Errorf(entry.CodeUnavailable, "cannot copy the entries that the recovery gives up from the write-ahead log of node %[1]s: %[2]v; "+
-				"run recover again, or to discard them add --lost-node %[1]s", s.getNodeName(number), err)
+		if err != nil && !slices.Contains(request.LostNodes, number) {
+			return newLoggedEntriesRefusal(s.getNodeName(number), err)
 		}
 		logged = append(logged, records...)
 	}
@@ -68,7 +74,7 @@ func (s *Runner) quarantineLostEntries(ctx context.Context, plan *recovery.Plan,
 		return nil
 	}
 	s.logger.Warn("the recovery gives up entries of the write-ahead logs, which are copied to the quarantine", "bytes", len(page))
-	err := s.store.QuarantineEntries(page)
+	err := s.store.QuarantineEntries(page, plan.Position)
 	s.failIfFatal(err)
 	return err
 }

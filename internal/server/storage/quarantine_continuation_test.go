@@ -45,14 +45,43 @@ func TestRepeatedQuarantineOfEntriesRestoresNoErasedEvent(t *testing.T) {
 	page := h.EncodePage(first, h.Admin.AppendEvent("scan", "kept", "marker-kept"))
 	store := openTestStore(t, newTestOptions(vfs.NewMem()))
 	shard := h.openShard(t, store)
-	testutil.RequireNoError(t, shard.QuarantineEntries(page))
+	testutil.RequireNoError(t, shard.QuarantineEntries(page, first-1))
 	directory := slices.Collect(maps.Keys(testutil.Must(store.ListQuarantinedShards())))[0]
-	testutil.RequireNoError(t, store.EraseQuarantinedEntries(directory, h.ID, []entry.Target{
+	testutil.RequireNoError(t, store.EraseQuarantinedEntries(directory, h.ID, []Tombstone{{Position: first, Targets: []entry.Target{
 		{KeyHash: entry.HashKey(h.ID, []byte("erased"))}, {KeyHash: entry.HashKey(h.ID, []byte("kept")), Position: 2},
-	}))
-	testutil.RequireNoError(t, shard.QuarantineEntries(page))
+	}}}))
+	testutil.RequireNoError(t, shard.QuarantineEntries(page, first-1))
 	payload := testutil.Must(readEnvelope(store.files, QuarantineDirectory+"/"+directory+"/"+entriesName, magicEntries))
 	if len(testutil.Must(store.ListQuarantinedShards())) != 1 || bytes.Contains(payload, []byte("marker-erased")) || !bytes.Contains(payload, []byte("marker-kept")) {
 		t.Fatalf("the quarantine has %q, expected one file with only the kept event", payload)
+	}
+}
+
+func TestTombstoneBeforeARecoveryKeepsTheLaterEventsOfItsKey(t *testing.T) {
+	const keptPosition = 5
+	for name, test := range map[string]struct {
+		tombstone     Tombstone
+		expectedCount int
+	}{
+		"kept by the recovery":             {Tombstone{Position: keptPosition, Timestamp: 99}, 2},
+		"logged between the events":        {Tombstone{Timestamp: 150}, 1},
+		"logged with the last event":       {Tombstone{Timestamp: 200}, 0},
+		"after the recovery, clock behind": {Tombstone{Position: keptPosition + 1, Timestamp: 99}, 0},
+	} {
+		h := newHistory(t, 3)
+		var page []byte
+		for _, timestamp := range []int64{100, 200} {
+			position := h.Admin.AppendEvent("scan", "key", "marker-payload")
+			page = entry.AppendRecord(page, entry.Record{Timestamp: timestamp, Data: h.ListRecords(position, position)[0].Data})
+		}
+		store := openTestStore(t, newTestOptions(vfs.NewMem()))
+		testutil.RequireNoError(t, h.openShard(t, store).QuarantineEntries(page, keptPosition))
+		directory := slices.Collect(maps.Keys(testutil.Must(store.ListQuarantinedShards())))[0]
+		test.tombstone.Targets = []entry.Target{{KeyHash: entry.HashKey(h.ID, []byte("key"))}}
+		testutil.RequireNoError(t, store.EraseQuarantinedEntries(directory, h.ID, []Tombstone{test.tombstone}))
+		payload := testutil.Must(readEnvelope(store.files, QuarantineDirectory+"/"+directory+"/"+entriesName, magicEntries))
+		if count := bytes.Count(payload, []byte("marker-payload")); count != test.expectedCount {
+			t.Errorf("%s: the quarantine has %d events, expected %d", name, count, test.expectedCount)
+		}
 	}
 }

@@ -2,8 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"path"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -11,13 +14,14 @@ import (
 
 const (
 	// entriesName is the only file in a directory of the quarantine that holds entries of a write-ahead log.
-	// Its payload is the shard ID and a page of records.
+	// Its payload is the shard ID, the last position that the recovery kept, and a page of records.
 	entriesName  = "entries"
 	magicEntries = "CLQE"
 )
 
-// QuarantineEntries durably stores in QuarantineDirectory a page of entries that have no positions. It does nothing for a page that is already there.
-func (s *ShardStore) QuarantineEntries(page []byte) error {
+// QuarantineEntries durably stores in QuarantineDirectory a page of entries that follow keptPosition, but have no positions.
+// It does nothing for a page that is already there.
+func (s *ShardStore) QuarantineEntries(page []byte, keptPosition uint64) error {
 	files, digest := s.store.files, sha256.Sum256(page)
 	directory := fmt.Sprintf("%s/%s+%x", QuarantineDirectory, path.Base(s.directory), digest[:8])
 	if isStored, err := hasFile(files, directory+"/"+entriesName); isStored || err != nil {
@@ -28,7 +32,7 @@ func (s *ShardStore) QuarantineEntries(page []byte) error {
 			return err
 		}
 	}
-	return replaceEnvelope(files, directory+"/"+entriesName, magicEntries, append(bytes.Clone(s.id[:]), page...))
+	return replaceEnvelope(files, directory+"/"+entriesName, magicEntries, append(encodeEntriesHeader(s.id, keptPosition), page...))
 }
 
 // HasQuarantinedEntries reports whether a directory of ListQuarantinedShards is one of QuarantineEntries.
@@ -36,29 +40,96 @@ func (s *Store) HasQuarantinedEntries(directory string) (bool, error) {
 	return hasFile(s.options.Files, path.Join(QuarantineDirectory, directory, entriesName))
 }
 
-// EraseQuarantinedEntries applies those of targets that name a whole key to such a directory, unless it holds another shard than shardID.
-// A failed write does not fail the Store. Calls for one directory must not overlap.
-func (s *Store) EraseQuarantinedEntries(directory string, shardID entry.Hash, targets []entry.Target) error {
-	name := path.Join(QuarantineDirectory, directory, entriesName)
-	payload, err := readEnvelope(s.options.Files, name, magicEntries)
-	page, isOfShard := bytes.CutPrefix(payload, shardID[:])
-	if err != nil || !isOfShard {
-		return err
+// Tombstone is a tombstone that applies to the quarantine.
+type Tombstone struct {
+	// Position is that in the recovered shard, or 0 for one of QuarantineEntries.
+	Position  uint64
+	Timestamp int64
+	Targets   []entry.Target
+}
+
+func encodeEntriesHeader(shardID entry.Hash, keptPosition uint64) []byte {
+	return binary.BigEndian.AppendUint64(shardID[:], keptPosition)
+}
+
+// readQuarantinedEntries returns no records if such a directory holds another shard than shardID.
+func (s *Store) readQuarantinedEntries(directory string, shardID entry.Hash) (_ []entry.Record, keptPosition uint64, _ error) {
+	payload, err := readEnvelope(s.options.Files, path.Join(QuarantineDirectory, directory, entriesName), magicEntries)
+	rest, isOfShard := bytes.CutPrefix(payload, shardID[:])
+	if err != nil || !isOfShard || len(rest) < 8 {
+		return nil, 0, err
 	}
-	records, err := entry.DecodeRecords(entry.GenesisPosition, page)
+	records, err := entry.DecodeRecords(entry.GenesisPosition, rest[8:])
+	return records, binary.BigEndian.Uint64(rest), err
+}
+
+// ListQuarantinedTombstones returns the tombstones that QuarantineEntries has stored for a shard.
+// It skips a directory that it cannot read, and returns that failure too.
+func (s *Store) ListQuarantinedTombstones(name entry.ShardName, shardID entry.Hash) (tombstones []Tombstone, _ error) {
+	directories, firstErr := s.ListQuarantinedShards()
+	for directory, found := range directories {
+		if found != name {
+			continue
+		}
+		var records []entry.Record
+		hasEntries, err := s.HasQuarantinedEntries(directory)
+		if hasEntries {
+			records, _, err = s.readQuarantinedEntries(directory, shardID)
+		}
+		firstErr = cmp.Or(firstErr, err)
+		for _, record := range records {
+			if decoded, err := entry.Decode(record.Data); err == nil && decoded.Kind == entry.KindTombstone {
+				tombstones = append(tombstones, Tombstone{Timestamp: record.Timestamp, Targets: decoded.Tombstone.Targets})
+			}
+		}
+	}
+	return tombstones, firstErr
+}
+
+// EraseQuarantinedEntries applies the targets of tombstones that name a whole key to such a directory, unless it holds another shard
+// than shardID. A tombstone that precedes the recovery leaves the events with later timestamps.
+// A failed write does not fail the Store. Calls for one directory must not overlap.
+func (s *Store) EraseQuarantinedEntries(directory string, shardID entry.Hash, tombstones []Tombstone) error {
+	records, keptPosition, err := s.readQuarantinedEntries(directory, shardID)
 	if err != nil {
 		return err
 	}
-	var erasures erasureSet
-	erasures.insert(pendingTombstone{foreignTombstone, targets})
-	erased := bytes.Clone(shardID[:])
-	for _, record := range records {
-		record.Position = 0 // No single event has this position.
-		record.Data, _ = erasures.eraseEvents(shardID, &record, foreignTombstone)
-		erased = entry.AppendRecord(erased, record)
+	lastErasedTimestamps := map[entry.Target]int64{}
+	for _, tombstone := range tombstones {
+		if tombstone.Position > keptPosition {
+			tombstone.Timestamp = math.MaxInt64 // It follows every entry, whatever the lost leader's clock showed.
+		}
+		for _, target := range tombstone.Targets {
+			lastErasedTimestamps[target] = max(lastErasedTimestamps[target], tombstone.Timestamp)
+		}
 	}
-	if bytes.Equal(erased, payload) {
+	payload, isChanged := encodeEntriesHeader(shardID, keptPosition), false
+	for _, record := range records {
+		if targets := listErasedKeys(shardID, record, lastErasedTimestamps); len(targets) > 0 {
+			var erasures erasureSet
+			erasures.insert(pendingTombstone{foreignTombstone, targets})
+			data, isErased := erasures.eraseEvents(shardID, &record, foreignTombstone)
+			record.Data, isChanged = data, isChanged || isErased
+		}
+		payload = entry.AppendRecord(payload, record)
+	}
+	if !isChanged {
 		return nil
 	}
-	return replaceEnvelope(s.options.Files, name, magicEntries, erased)
+	return replaceEnvelope(s.options.Files, path.Join(QuarantineDirectory, directory, entriesName), magicEntries, payload)
+}
+
+// listErasedKeys returns a target for each event of record whose whole key is erased through the record's timestamp.
+func listErasedKeys(shardID entry.Hash, record entry.Record, lastErasedTimestamps map[entry.Target]int64) (targets []entry.Target) {
+	decoded, err := entry.Decode(record.Data)
+	if err != nil {
+		return nil
+	}
+	for _, event := range decoded.Events {
+		target := entry.Target{KeyHash: entry.HashKey(shardID, event.Key)}
+		if last, isErased := lastErasedTimestamps[target]; isErased && !event.IsStub() && record.Timestamp <= last {
+			targets = append(targets, target)
+		}
+	}
+	return targets
 }

@@ -72,6 +72,12 @@ func (q *QuarantinedLog) GetChainHash(position uint64) (entry.Hash, error) {
 	return hashes[0], nil
 }
 
+// ReadTimestamps returns those of the first and the last intact record, or zeros.
+func (q *QuarantinedLog) ReadTimestamps(ctx context.Context) (first, last int64, _ error) {
+	err := q.scanIntactRecords(ctx, q.Positions, func(stored *storedRecord) { first, last = cmp.Or(first, stored.Timestamp), stored.Timestamp })
+	return first, last, err
+}
+
 // Compact applies the log's own intact tombstones.
 func (q *QuarantinedLog) Compact(ctx context.Context) error {
 	var erasures erasureSet

@@ -17,9 +17,10 @@ import (
 
 // RecoveryOptions holds the fields of an [api.RecoverRequest].
 type RecoveryOptions struct {
-	KnownHeads      []proof.Head
-	LostNodes       []string
-	AcceptLossAfter *uint64
+	KnownHeads        []proof.Head
+	LostNodes         []string
+	AcceptLossAfter   *uint64
+	IsRegistryRefused bool
 	// SeedAddresses may belong to nodes that a restored registry lacks. LostNodes names those by address.
 	SeedAddresses []string
 	// OnApplied, if not nil, receives the plan with which a node has resumed the shard.
@@ -201,7 +202,7 @@ func (o *Operator) recoverReplica(ctx context.Context, shard entry.ShardName, no
 
 func (options RecoveryOptions) buildRequest(shard entry.ShardName) *api.RecoverRequest {
 	lostNodes := slices.DeleteFunc(slices.Clone(options.LostNodes), func(name string) bool { return slices.Contains(options.SeedAddresses, name) })
-	request := &api.RecoverRequest{Shard: string(shard), LostNodes: lostNodes, AcceptLossAfter: options.AcceptLossAfter}
+	request := &api.RecoverRequest{Shard: string(shard), LostNodes: lostNodes, AcceptLossAfter: options.AcceptLossAfter, IsRegistryRefused: options.IsRegistryRefused}
 	for _, head := range options.KnownHeads {
 		request.Heads = append(request.Heads, head.Encode())
 	}
