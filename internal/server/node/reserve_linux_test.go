@@ -196,6 +196,32 @@ func TestNodeWithZeroBytesFreeDeletesAReplicaThatHasMoved(t *testing.T) {
 	})
 }
 
+func TestLaggingReplicaRewritesNoEntriesThatDoNotFitTheDisk(t *testing.T) {
+	c, disk, resumeStore := startClusterWithLaggingStore(t, diskBytes)
+	if c == nil {
+		return
+	}
+	defer resumeStore()
+	const entryBytes = 720 << 10
+	full := c.nodes[2].running
+	// This sync waits for resumeStore, and so holds back the rewrite of the node's periodic wipe.
+	runner := full.shards.Load().byName[testShard].Runner
+	go func() { _ = runner.SyncHead() }()
+	testutil.WaitUntil(t, "the follower's log has each entry once", func() bool { return full.env.Log.CountNeededBytes()/entryBytes == 150 })
+	filler := filepath.Join(disk, "filler")
+	testutil.RequireNoError(t, os.WriteFile(filler, make([]byte, requireValue(fileutil.GetFreeBytes(disk))(t)-96<<20), 0o600))
+	defer func() { testutil.RequireNoError(t, os.Remove(filler)) }()
+	// A wipe calls this after a sync, which can precede most of the lag.
+	syncs := reflect.ValueOf(runner).Elem().FieldByName("syncs").Elem()
+	(*(*func())(syncs.FieldByName("rewriteLog").Addr().UnsafePointer()))()
+	// The raft task takes this entry after that call.
+	c.writers[testShard].appendLargeEntries(1)
+	testutil.WaitUntil(t, "the follower's log has grown", func() bool { return full.env.Log.CountNeededBytes()/entryBytes > 150 })
+	if byteCount := full.env.Log.CountNeededBytes(); byteCount >= 300*entryBytes {
+		t.Fatalf("the log needs %d bytes, so the replica has begun a rewrite that does not fit", byteCount)
+	}
+}
+
 func TestNodeStopsWhileItsLaggingStoreHasNoSpace(t *testing.T) {
 	c, disk, resumeStore := startClusterWithLaggingStore(t, diskBytes)
 	if c == nil {

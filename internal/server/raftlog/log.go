@@ -191,6 +191,9 @@ func (l *Log) Flush() { l.wal.Flush() }
 // CheckSpace fails while the disk is too full to accept appends.
 func (l *Log) CheckSpace() error { return l.wal.CheckSpace() }
 
+// HasSpaceFor reports whether the disk has room to spare for byteCount further bytes.
+func (l *Log) HasSpaceFor(byteCount int64) bool { return l.wal.HasSpaceFor(byteCount) }
+
 // Close syncs and closes the log.
 func (l *Log) Close() error { return l.wal.Close() }
 

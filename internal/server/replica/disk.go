@@ -105,6 +105,12 @@ func (q *diskQueue) writeRecord(record walRecord, releaseIndex uint64) {
 // Effects.ReleasedWrite passes all earlier ones. They are small if the applied state is stored.
 func (r *Replica) Rewrite() { r.disk.rewriteLog() }
 
+// CountRewriteBytes returns the size of the log's entries that Rewrite would emit.
+func (r *Replica) CountRewriteBytes() int64 {
+	lastIndex := r.log.getLastIndex()
+	return int64(r.log.countBytes(min(r.pipeline.storedIndex, lastIndex), lastIndex))
+}
+
 func (q *diskQueue) rewriteLog() {
 	q.now = q.config.Clock()
 	firstSequence := q.lastSequence + 1

@@ -75,7 +75,7 @@ func (s *Runner) newSyncScheduler() *syncScheduler {
 		dirty: wait.NewSignal(), urgent: wait.NewSignal(), hasStoreFailed: s.hasStoreFailed.Load, storeApplyPoint: s.storeApplyPoint,
 		isLogBusy: func() bool { return s.env.Log.GetStatus().Bytes > busyLogBytes },
 		isSmall:   func() bool { return s.log.CountNeededBytes() < smallSyncBytes }, smallSyncTicks: s.env.Log.GetReleaseTicks(),
-		rewriteLog: func() { s.raftCalls.post(s.replica.Rewrite) },
+		rewriteLog: func() { s.raftCalls.post(s.rewriteIfItFits) },
 	}
 }
 

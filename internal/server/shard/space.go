@@ -166,3 +166,17 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 	s.queue.Complete(nil, failures)
 	return submissions
 }
+
+// rewriteIfItFits runs in the raft task. A large rewrite that finds no space would stall the write-ahead log of every
+// shard, and take all that is freed for it. A small one fits the ballast.
+func (s *Runner) rewriteIfItFits() {
+	byteCount := s.replica.CountRewriteBytes()
+	switch {
+	case byteCount < smallSyncBytes || s.env.Log.HasSpaceFor(byteCount):
+		s.replica.Rewrite()
+	case s.syncs.rewriteRetry == nil:
+		s.syncs.rewriteRetry = time.AfterFunc(spacePollInterval, func() { s.syncs.requestRelease(true) })
+	default:
+		s.syncs.rewriteRetry.Reset(spacePollInterval)
+	}
+}

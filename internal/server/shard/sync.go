@@ -32,6 +32,9 @@ type syncScheduler struct {
 	// rewriteLog makes the replica release all its present records in the write-ahead log.
 	rewriteLog func()
 
+	// rewriteRetry belongs to the raft task, and repeats a request whose rewrite did not fit the disk. It may be nil.
+	rewriteRetry *time.Timer
+
 	// isDirty is set while the apply point differs from the stored one.
 	isDirty atomic.Bool
 	// isRewriteRequested is set while the write-ahead log waits for the replica's old records.
