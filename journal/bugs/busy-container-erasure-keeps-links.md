@@ -29,3 +29,5 @@ A tombstone could mark the end of the links with a target that covers no event, 
 - Refusing the last resort if a view lists a child of the key. Its index has neither lots, nor expired rows, nor dropped packings, and an eraser need have no view, so the bug would stay.
 - A condition that ignores harmless events, so that no last resort is needed. Only the payload shows a packing, and a replica that has caught up from a peer can have that event as a stub, so the replicas could disagree and fork.
 - A target for a whole key up to a position. A hold that the container gets after that position would still leave its contents at the tombstone, so it needs that condition too.
+
+A model-run test confirmed that refusal on real processes. It is a known issue, with the expected failure `TestBusyKeyIsErasableWhileAnotherKeysEventIsEvicted`. The fix stays, since a refusal is safer than a link that stays in force.

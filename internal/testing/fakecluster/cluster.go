@@ -68,6 +68,8 @@ type Behavior struct {
 	LacksCheckpoints bool
 	// UnprovablePosition, if not 0, fails each GetLeafProof of that position, as if its segment were in an unreachable object store.
 	UnprovablePosition uint64
+	// UnreadablePosition, if not 0, likewise fails each GetRecords that has that position.
+	UnreadablePosition uint64
 	// LacksGrantHistory fails each GetWriterState without IgnoreAcceptance.
 	LacksGrantHistory bool
 	// HidesOtherWriters fails each GetWriterState of another key than the caller's, as for a caller without the read permission.

@@ -183,6 +183,9 @@ func (s *readService) GetRecords(ctx context.Context, request *connect.Request[a
 	if err != nil {
 		return nil, err
 	}
+	if position := served.behavior.UnreadablePosition; position != 0 && slices.Contains(request.Msg.GetPositions(), position) {
+		return nil, entry.Errorf(entry.CodeRangeUnavailable, "position %d is evicted", position)
+	}
 	response := &api.GetRecordsResponse{Head: served.encodeHead(), RegistryPosition: served.getRegistryPosition()}
 	served.size = cmp.Or(request.Msg.GetTreeSize(), served.size)
 	for _, position := range request.Msg.GetPositions() {
