@@ -131,17 +131,9 @@ func (f *fixture) revokeDuringOutage(node *devcluster.Process, names ...string) 
 	f.t.Helper()
 	node.Stop()
 	for _, name := range names {
-		harness.WaitUntil(f.t, "revoke prints a receipt of nl", func() bool {
-			result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s")
-			if result.ExitCode == 0 {
-				f.t.Fatalf("expected a failure: %s", result)
-			}
-			isSaved := strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`)
-			if !isSaved {
-				f.t.Logf("no receipt of nl: %s", result)
-			}
-			return isSaved
-		})
+		if result := f.Run("", "revoke", "nl/*", "--public-key", f.getKey(name), "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stdout, `"outcome":"saved","shard":"nl"`) {
+			f.t.Fatalf("expected a receipt of nl, and a failure: %s", result)
+		}
 	}
 	f.MustStart(node)
 }
