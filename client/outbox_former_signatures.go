@@ -104,7 +104,12 @@ func (u *upload) checkFormerSignatures(ctx context.Context, batch []queuedEntry)
 			return index == 0 || continuesSession(probes[index-1].record.data, candidate.record.data)
 		})
 		if found >= 0 {
-			probes = append(probes, candidates[found])
+			probe := candidates[found]
+			probes = append(probes, probe)
+			// The shard may append this probe's fallback, and later probes would then precede the entry.
+			if probe.record.condition != nil && states[signerKey{probe.record.getShard(u.shard), probe.content.Signatures[0].PublicKey}] == nil {
+				break
+			}
 		} else if len(probes) > 0 {
 			break
 		}
@@ -185,7 +190,7 @@ func (u *upload) hasSessionFailed(signed queuedEntry) bool {
 }
 
 // listSignedCandidates returns queued with each former signature under which the shard may have it. Submitting one appends nothing,
-// except those that isSequenceOpen cannot check. They come last, and only for an entry that would otherwise be signed and appended.
+// except those that isSequenceOpen cannot check. They come last, and only for an entry that would otherwise be appended.
 func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, states map[signerKey]*writerState) (candidates []queuedEntry, _ error) {
 	var records []outboxRecord
 	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
@@ -214,8 +219,16 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 		isOpen, isKnown, err := u.isSequenceOpen(ctx, shard, content, states)
 		if err != nil {
 			return nil, err
-		} else if isOpen || !isKnown && (queued.isSigned() || queued.record.isSuperseded) {
+		} else if isOpen || !isKnown && queued.record.isSuperseded {
 			continue
+		}
+		if !isKnown && queued.isSigned() {
+			// Unless its sequence number is open, the shard may have the current signature, which must be submitted first.
+			if isCurrentOpen, _, err := u.isSequenceOpen(ctx, queued.record.getShard(u.shard), queued.content, states); err != nil {
+				return nil, err
+			} else if !isCurrentOpen {
+				continue
+			}
 		}
 		for index, event := range cloneWithCanonicalKeys(queued.content.Events) {
 			event.Salt = content.Events[index].Salt

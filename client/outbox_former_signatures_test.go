@@ -7,6 +7,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -133,4 +134,77 @@ func TestKeyWithoutReadPermissionSavesAnEntryWithTwoSignaturesOnce(t *testing.T)
 		err = fmt.Errorf("the log has %v", actual)
 	}
 	testutil.ExpectFailure(t, "the log has [p q q]", err)
+}
+
+func TestKeyWithoutReadPermissionKeepsALostConditionalEntryInOrder(t *testing.T) {
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	device := f.Log.AddWriter("device", entry.PermissionAppend).Signers[0]
+	backup := f.Log.Fork(f.Log.GetPosition())
+	entries := []client.OutboxEntry{{ID: []byte("first"), Events: []entry.Event{newEvent("first")}}, newBoxEntry("hold"), newBoxEntry("scan")}
+	entries[1].IfLastPosition = new(uint64)
+	testutil.RequireNoError(t, outbox.Enqueue(entries...))
+	f.interruptUpload(outbox, "first", false)
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	f.requireUploaded(outbox, "first", "hold", "scan")
+
+	f.Log = backup
+	// The nodes ignore conditions. A replica saves the fallback of a probe, whose condition always fails.
+	f.SetBehavior(fakecluster.Behavior{Log: backup, HidesOtherWriters: true, InterceptAppend: func(data []byte, handle appendHandler) *api.AppendResult {
+		decoded := testutil.Must(entry.Decode(data))
+		if !hasPayload(decoded, "hold") || decoded.Grant != f.scanner.Grant {
+			return handle(data)
+		}
+		fallback := decoded.DeriveFallback()
+		fallback.Sign(backup.ID, f.client.GetSigner())
+		result := handle(fallback.Encode())
+		result.Error = transport.EncodeError(entry.Errorf(entry.CodeConditionFailed, "refused by the test"))
+		return result
+	}})
+	logClient := f.NewClient(device)
+	testutil.RequireNoError(t, outbox.CheckReceipts(t.Context(), logClient))
+	testutil.RequireNoError(t, outbox.Enqueue(entries...))
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), logClient, nil))
+	f.requireUploaded(outbox, "first", "hold", "scan")
+}
+
+func TestKeyWithoutReadPermissionSavesAnEntryOfARevokedKeyOnce(t *testing.T) {
+	for _, restored := range []string{"first", "second"} {
+		t.Run(restored, func(t *testing.T) {
+			f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+			device := f.Log.AddWriter("device", entry.PermissionAppend).Signers[0]
+			histories := map[string]*logtest.Log{"first": f.Log, "second": f.Log.Fork(f.Log.GetPosition())}
+			enqueuePayloads(t, outbox, "p", "q")
+			f.interruptUpload(outbox, "p", true)
+			for _, log := range histories {
+				log.Admin.Append(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: f.scanner.Grant}})
+			}
+			f.restoreLog(histories["second"])
+			f.client = f.NewClient(device)
+			f.interruptUpload(outbox, "p", true)
+
+			f.Log = histories[restored]
+			f.SetBehavior(fakecluster.Behavior{Log: f.Log, HidesOtherWriters: true})
+			testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(device), nil))
+			f.requireUploaded(outbox, "p", "q")
+		})
+	}
+}
+
+func TestFormerSignaturesWithAscendingIDsFitInTheReserveOfVersion2(t *testing.T) {
+	const entryCount, reservedBytesPerEntry = 200, 256
+	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+	var payloads []string
+	for index := range entryCount {
+		payloads = append(payloads, fmt.Sprintf("%032d", index))
+	}
+	enqueuePayloads(t, outbox, payloads...)
+	f.interruptUpload(outbox, payloads[0], false)
+	f.Log.Admin.Append(entry.Entry{Kind: entry.KindRevoke, Revoke: &entry.Revoke{Grant: f.scanner.Grant}})
+	f.Log.AddWriter("scanner", entry.PermissionAppend)
+	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
+	var err error
+	if sizeBytes := testutil.Must(outbox.MeasureFormerSignatures()); sizeBytes > entryCount*reservedBytesPerEntry {
+		err = fmt.Errorf("%d bytes of former signatures exceed the reserve", sizeBytes)
+	}
+	testutil.ExpectFailure(t, "exceed the reserve", err)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The check of a former signature asks for its key's sequence numbers. For another key, that needs `read`.
 
-**Fix.** If the query is denied, the upload resends that signature before it would sign the entry again, after those that it could check. The shard returns the receipt, saves it or refuses it. A signed or superseded entry skips it.
+**Fix.** If the query is denied, the upload resends that signature before it would sign the entry again, after those that it could check. The shard returns the receipt, saves it or refuses it. A superseded entry skips it, and so does a signed one [whose signature may be saved](new-key-doubled-a-revoked-keys-lines.md).
 
 **Test.** `TestKeyWithoutReadPermissionUploadsTheEntriesOfARevokedKey`. The random runs do not deny the query, since they would meet the open part.
 

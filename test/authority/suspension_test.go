@@ -64,3 +64,23 @@ func TestEqualGrantReplacesASuspendedCopy(t *testing.T) {
 	}
 	f.appendEvent("scanner", "nl")
 }
+
+func TestEqualGrantReplacesACopyThatAwaitsItsComparison(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.issueGrant("admin", "nl/rtm", "broker", "append,grant")
+	f.issueGrant("broker", "nl/rtm", "scanner", "append")
+	copyPosition := f.issueGrant("admin", "nl", "scanner", "append")
+	f.MustRun("", "upgrade", "finalize", "nl")
+	f.runAs("broker", "rotate", "nl/rtm", "--new-public-key", f.getKey("successor")).RequireExitCode(t, 0)
+	spare.Stop()
+	harness.WaitUntil(t, "nl has the revocation", func() bool {
+		return strings.Contains(f.Run("", "revoke", "nl/*", "--public-key", f.getKey("successor"), "--timeout", "8s").Stdout, `"outcome":"saved","shard":"nl"`)
+	})
+
+	var failure error
+	if f.issueGrant("admin", "nl", "scanner", "append") == copyPosition {
+		failure = fmt.Errorf("grant has printed the copy's position %d", copyPosition)
+	}
+	testutil.ExpectFailure(t, "grant has printed the copy's position", failure)
+	f.MustStart(spare)
+}

@@ -34,6 +34,12 @@ func (n *Node) proveResults(log *logtest.Log, response *api.AppendResponse) (err
 		head := log.SignHead(log.GetPosition(), n.getBehavior().HeadSigners...)
 		response.Proof, err = transport.NewReceiptHead(&head, n.cluster.getRegistryPosition(log)).ProveResults(response.Results, receiptTree{log})
 	}
+	// InterceptAppend reports a fallback as a saved result with an error. It is a refusal with a proof.
+	for _, result := range response.Results {
+		if result.Outcome == api.Outcome_OUTCOME_SAVED && result.Error != nil {
+			result.Outcome = api.Outcome_OUTCOME_REFUSED
+		}
+	}
 	return err
 }
 

@@ -1,12 +1,14 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -345,4 +347,39 @@ func TestQueueDoesNotWaitForALineThatACorrectionHasDeleted(t *testing.T) {
 	f.appendLines(f.writer, AssumeRepeat, "scan1 scan3")
 	f.restoreShard()
 	testutil.ExpectFailure(t, "entries that a restore has lost", f.appendLines(f.writer, AssumeRepeat, "scan1 scan3").results[1].Err)
+}
+
+func TestQueueDoesNotWaitForALineThatAnUnfinishedInputHasReplaced(t *testing.T) {
+	t.Parallel()
+	testutil.RunBubble(t, func(t *testing.T) {
+		f := newClusterFixture(t, fakecluster.StartInVirtualTime(t, 1))
+		appendWithoutEnd := func(lines string) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			options := f.options
+			options.Assumption = AssumeRepeat
+			run := testutil.Must(OpenRun(ctx, f.writer, options, &runResult{}))
+			isStopped := make(chan struct{})
+			defer close(isStopped)
+			testutil.RequireCode(t, run.AppendInput(ctx, func(yield func(Entry) bool) {
+				for _, input := range f.parseLines(lines) {
+					if !yield(input) {
+						return
+					}
+				}
+				<-isStopped
+			}), entry.CodeCanceled)
+			testutil.RequireNoError(t, run.Close(false))
+		}
+		f.appendLines(f.writer, AssumeNothing, "scan1 scanTypo")
+		appendWithoutEnd("scan1 scan2 scan3")
+		f.requireLog("scan1 scanTypo scan2 scan3")
+		f.restoreShard()
+		appendWithoutEnd("scan1 scan2 scan3")
+		var err error
+		if actual := strings.Join(f.readLog(), " "); actual != "scan1 scan2 scan3" {
+			err = fmt.Errorf("the log has %q", actual)
+		}
+		testutil.ExpectFailure(t, `the log has "scan1"`, err)
+	})
 }
