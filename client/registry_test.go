@@ -119,14 +119,15 @@ func TestClientThatOnlyAppendsChecksTheRegistryInsteadOfPollingIt(t *testing.T) 
 }
 
 func TestFirstUseAfterAppendsHasTheCurrentRegistry(t *testing.T) {
-	f := newFixture(t, 3)
-	writer := f.client.NewWriter(shard, client.WriterOptions{})
-	defer writer.Close()
-	testutil.Must(writer.Append(t.Context(), newEvent("first")))
-	f.CreateShard("nl/ams")
-	if _, found := testutil.Must(f.client.GetCachedRegistry(t.Context(), "nl")).GetShard("nl/ams"); !found {
-		t.Error("GetCachedRegistry lacks shard nl/ams, which was created before its first call")
-	}
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		writer := f.client.NewWriter(shard, client.WriterOptions{})
+		defer writer.Close()
+		testutil.Must(writer.Append(t.Context(), newEvent("first")))
+		f.CreateShard("nl/ams")
+		if _, found := testutil.Must(f.client.GetCachedRegistry(t.Context(), "nl")).GetShard("nl/ams"); !found {
+			t.Error("GetCachedRegistry lacks shard nl/ams, which was created before its first call")
+		}
+	})
 }
 
 // The shard may have moved, while its former replicas still accept connections.

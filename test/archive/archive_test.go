@@ -102,8 +102,11 @@ func TestExistingCountryMovesItsHistoryToAnObjectStore(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{ViewCount: 1})
 	store, backup, proof := filepath.Join(directory, "store"), filepath.Join(directory, "backup"), filepath.Join(directory, "proof.json")
 	signer := cluster.Client.GetSigner()
+	// The view's grant has used a random stream.
+	const stream = 200
+	grant, _ := testutil.Must(cluster.Client.GetVerifier(ctx, shard)).GetGrant(entry.GenesisPosition)
 	resent := entry.Entry{
-		Kind: entry.KindEvents, Grant: testutil.Must(cluster.Client.ListGrants(ctx, shard, signer.GetPublicKey()))[0].Position, Stream: 200, Sequence: 1,
+		Kind: entry.KindEvents, Grant: grant.Position, Stream: stream, Sequence: grant.GetStream(stream).LastSequence + 1,
 		Events: []entry.Event{entry.NewEvent("scanned", []byte("resent"), nil)},
 	}
 	resent.Sign(testutil.Must(cluster.Client.GetShardID(ctx, shard)), signer)
