@@ -7,66 +7,61 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// createGap stops all nodes. Only the write-ahead logs of the first two then have the entries of appendAfterGap, which include
-// markers, and no disk has the entry before those.
-func createGap(t *testing.T, cluster *harness.Cluster, appendAfterGap func(), markers ...string) {
-	t.Helper()
-	survivors, images := cluster.Nodes[:2], []string{t.TempDir(), t.TempDir()}
-	getShardPath := func(process *devcluster.Process) string {
-		return filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm")
-	}
-	cluster.MustRun("", "compact", "nl/rtm") // syncs the stores
-	for index, process := range survivors {
-		process.Stop()
-		testutil.RequireNoError(t, os.CopyFS(images[index], os.DirFS(getShardPath(process))))
-	}
-	// A periodic wipe of a write-ahead log may precede the kill.
-	harness.WaitUntil(t, "the write-ahead logs hold the events after the gap", func() bool {
-		cluster.MustStart(survivors...)
-		cluster.MustRun(`{"key":"gap","type":"gate_in"}`, "append", "nl/rtm")
-		cluster.MustRun("", "status", "--wait")
-		cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead logs
-		cluster.Nodes[2].Stop()                  // so that each receipt needs both survivors
-		appendAfterGap()
-		isLogged := true
-		for _, process := range survivors {
-			process.Kill()
-			for _, marker := range markers {
-				isLogged = isLogged && len(findWriteAheadFiles(process, marker)) > 0
-			}
-		}
-		cluster.MustStart(cluster.Nodes[2])
-		return isLogged
-	})
-	wipeNodes(t, cluster.Nodes[2])
-	for index, process := range survivors {
-		testutil.RequireNoError(t, errors.Join(os.RemoveAll(getShardPath(process)), os.CopyFS(getShardPath(process), os.DirFS(images[index]))))
-	}
-}
-
 func TestAcceptedGapAppliesTheTombstonesOfTheWriteAheadLogsToTheQuarantine(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	receipts := appendForReceipts(t, cluster, 3)
-	createGap(t, cluster, func() {
+	cluster.CreateGap(func() {
 		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
 		cluster.MustRun(`{"key":"kept","type":"gate_in","payload":"kept-payload"}`, "append", "nl/rtm")
 		cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
 		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"later-payload"}`, "append", "nl/rtm")
-	}, "erased-payload", "kept-payload", "later-payload")
+		cluster.MustRun(`{"key":"probe","type":"gate_in","payload":"probe-payload"}`, "append", "nl/rtm")
+	}, "erased-payload", "kept-payload", "later-payload", "probe-payload")
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "hold entries that may be receipts", "nl/rtm")
 	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
 	quarantine := getQuarantinePath(cluster.GetNode(harness.DecodeLine[struct{ Node string }](t, result).Node))
 	harness.WaitUntil(t, "the other shards resume", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
-	waitUntilCompactNames(t, cluster, quarantine, func() bool { return !hasFileWithText(t, quarantine, "erased-payload") })
+	// The erasure of this key shows that an erasure pass has ended.
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "probe")
+	waitUntilCompactNames(t, cluster, quarantine, func() bool { return !hasFileWithText(t, quarantine, "probe-payload") })
+	var err error
+	if hasFileWithText(t, quarantine, "erased-payload") {
+		err = errors.New("the quarantine keeps an event beside its tombstone")
+	}
+	testutil.ExpectFailure(t, "beside its tombstone", err)
 	if !hasFileWithText(t, quarantine, "kept-payload") || !hasFileWithText(t, quarantine, "later-payload") {
 		t.Error("the quarantine lacks an event that is not erased")
+	}
+}
+
+func TestAcceptedGapKeepsAnEventWhoseTombstoneWasRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.CreateGap(func() {
+		ctx := harness.NewContext(t)
+		tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, "nl/rtm", []byte("held")))
+		cluster.MustRun(`{"key":"held","type":"customs_hold","payload":"held-payload"}`, "append", "nl/rtm")
+		testutil.RequireCode(t, cluster.Client.AppendEntries(ctx, "nl/rtm", tombstones...)[0].Err, entry.CodeConditionFailed)
+		cluster.MustRun(`{"key":"probe","type":"gate_in","payload":"probe-payload"}`, "append", "nl/rtm")
+	}, "held-payload", "probe-payload")
+	cluster.MustStart(cluster.Nodes...)
+	waitForRecoverRefusal(t, cluster, "hold entries that may be receipts", "nl/rtm")
+	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
+	quarantine := getQuarantinePath(cluster.GetNode(harness.DecodeLine[struct{ Node string }](t, result).Node))
+	harness.WaitUntil(t, "the other shards resume", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "probe")
+	waitUntilCompactNames(t, cluster, quarantine, func() bool { return !hasFileWithText(t, quarantine, "probe-payload") })
+	if !hasFileWithText(t, quarantine, "held-payload") {
+		t.Error("the quarantine lacks the event whose erasure was refused")
 	}
 }
 
@@ -74,7 +69,7 @@ func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	survivors, receipts := cluster.Nodes[:2], appendForReceipts(t, cluster, 3)
-	createGap(t, cluster, func() {
+	cluster.CreateGap(func() {
 		cluster.MustRun(`{"key":"erased","type":"gate_in","payload":"erased-payload"}`, "append", "nl/rtm")
 		cluster.MustRun(`{"key":"kept","type":"gate_in","payload":"kept-payload"}`, "append", "nl/rtm")
 	}, "erased-payload", "kept-payload")

@@ -42,13 +42,13 @@ func waitForFirstLogErasure(t *testing.T, process *devcluster.Process) {
 func appendLoggedEvent(t *testing.T, cluster *harness.Cluster, key string) {
 	t.Helper()
 	cluster.MustRun(`{"key":"`+key+`","type":"gate_in"}`, "append", "nl/rtm")
-	harness.WaitUntil(t, "the write-ahead log holds "+key, func() bool { return len(findWriteAheadFiles(cluster.Nodes[0], key)) > 0 })
+	harness.WaitUntil(t, "the write-ahead log holds "+key, func() bool { return len(harness.FindWriteAheadFiles(cluster.Nodes[0], key)) > 0 })
 }
 
 // corruptWriteAheadLog invalidates the checksum of the batch with key on process, which must be stopped.
 func corruptWriteAheadLog(t *testing.T, process *devcluster.Process, key string) {
 	t.Helper()
-	paths := findWriteAheadFiles(process, key)
+	paths := harness.FindWriteAheadFiles(process, key)
 	if len(paths) == 0 {
 		t.Fatalf("the write-ahead log of %s lacks key %q", process.Name, key)
 	}
@@ -138,7 +138,7 @@ func damageLoggedRecord(t *testing.T) (*harness.Cluster, []harness.ResultLine) {
 	appendLoggedEvent(t, cluster, damagedKey)
 	receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
 	stopLastReplicaAt(t, cluster, 6)
-	if len(findWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 {
+	if len(harness.FindWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 {
 		t.Fatalf("the write-ahead log lacks key %q", damagedKey)
 	}
 	corruptRecordsOfKey(t, cluster.Nodes[0], damagedKey)
@@ -164,7 +164,7 @@ func TestRepairFromTheWriteAheadLogSurvivesASecondStart(t *testing.T) {
 	t.Parallel()
 	cluster, receipts := damageLoggedRecord(t)
 	cluster.MustStart(cluster.Nodes...)
-	harness.WaitUntil(t, "the first node has wiped its write-ahead log", func() bool { return len(findWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 })
+	harness.WaitUntil(t, "the first node has wiped its write-ahead log", func() bool { return len(harness.FindWriteAheadFiles(cluster.Nodes[0], damagedKey)) == 0 })
 	cluster.Nodes[0].Stop()
 	cluster.MustStart(cluster.Nodes[0])
 	requireRecoveryThrough(t, cluster, receipts, 2)

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -27,14 +26,6 @@ func waitForRecoverOutcome(t *testing.T, cluster *harness.Cluster, failureText s
 		return result.ExitCode == 0 || err != nil
 	})
 	return err
-}
-
-// findWriteAheadFiles returns the files of the write-ahead log that contain text. It omits a file that a running process deletes meanwhile.
-func findWriteAheadFiles(process *devcluster.Process, text string) []string {
-	return slices.DeleteFunc(testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "wal", "*.wal"))), func(path string) bool {
-		content, err := os.ReadFile(path)
-		return errors.Is(err, os.ErrNotExist) || !bytes.Contains(testutil.Must(content, err), []byte(text))
-	})
 }
 
 func TestNodeKeyResumesABackupWithAnOpenMove(t *testing.T) {
@@ -143,7 +134,7 @@ func TestShardThatTheRegistryLostDoesNotBlockErasureOfTheWriteAheadLog(t *testin
 	}
 	waitForCompactFailure("nl/rtm")
 	survivor.Kill()
-	if paths := findWriteAheadFiles(survivor, "erased-payload"); len(paths) > 0 {
+	if paths := harness.FindWriteAheadFiles(survivor, "erased-payload"); len(paths) > 0 {
 		t.Errorf("the erased payload remains in %v", paths)
 	}
 

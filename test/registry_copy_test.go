@@ -115,7 +115,7 @@ func TestLostShardProblemClearsOnceTheRegistryCopyCatchesUp(t *testing.T) {
 	laggingReplica.Stop()
 	cluster.MustRun("", "shard", "create", "nl/vli", "--nodes", replicas[1].Name+","+replicas[2].Name+","+copyHolder.Name)
 	cluster.MustRun(harness.FormatEvents("logged-key", 1), "append", "nl/vli")
-	harness.WaitUntil(t, "the write-ahead log has the event", func() bool { return len(findWriteAheadFiles(copyHolder, "logged-key")) > 0 })
+	harness.WaitUntil(t, "the write-ahead log has the event", func() bool { return len(harness.FindWriteAheadFiles(copyHolder, "logged-key")) > 0 })
 	for _, process := range cluster.Nodes {
 		process.Kill()
 	}

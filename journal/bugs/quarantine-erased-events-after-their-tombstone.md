@@ -6,9 +6,9 @@
 
 **Cause.** Every tombstone applied to the file `entries`, which has no positions, and to a log whose fork may be among its evicted records.
 
-**Fix.** `entries` records the last position that the recovery kept. A tombstone after it erases every event; a kept or logged one only those through its own timestamp.
+**Fix.** `entries` records the last position that the recovery kept. A tombstone after it erases every event; a kept one only those through its own timestamp.
 A tombstone before a log's first local record applies unless its timestamp precedes that record's. No chain hash is left to compare there, so that step trusts the clocks of two leaders; `compact` names the directory in any case.
 
-**Tests.** `TestTombstoneBeforeARecoveryKeepsTheLaterEventsOfItsKey`, `TestAcceptedGapAppliesTheTombstonesOfTheWriteAheadLogsToTheQuarantine` and `TestErasureReachesAQuarantineWhoseForkIsEvicted`.
+**Tests.** `TestTombstoneBeforeARecoveryKeepsTheLaterEventsOfItsKey` and `TestErasureReachesAQuarantineWhoseForkIsEvicted`.
 
 **Cost.** Eight bytes in `entries`, which no release has written, and one more scan of such a log.

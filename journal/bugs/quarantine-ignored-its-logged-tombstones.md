@@ -6,8 +6,9 @@
 
 **Cause.** Only the recovered shard's tombstones were applied to that file, and the recovered shard lacks those after the gap.
 
-**Fix.** The first erasure of each of a shard's directories in a node's quarantine also applies the tombstones of that node's `entries` files.
+**Tried, and undone.** The first erasure pass also applied the tombstones in the `entries` files. That [erased events whose tombstone was refused](refused-tombstone-erased-the-quarantine.md), which is worse.
 
-**Test.** `TestAcceptedGapAppliesTheTombstonesOfTheWriteAheadLogsToTheQuarantine`.
+**Still open.** A logged tombstone has no verdict, and its condition is not stored. A fix must log the verdicts, or ask the operator.
+`status` and `compact` name the directory, and a second `erase` of the key reaches it.
 
-**Cost.** Those files are read once for each directory.
+**Test.** `TestAcceptedGapAppliesTheTombstonesOfTheWriteAheadLogsToTheQuarantine`, an expected failure.

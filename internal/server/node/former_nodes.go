@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 )
 
 // CheckFormerNodes fails if one of formerNodes answers, and knows a leader among them. They would issue
@@ -25,12 +28,7 @@ func CheckFormerNodes(ctx context.Context, formerNodes []entry.Node) error {
 	var probes errgroup.Group
 	for _, former := range formerNodes {
 		probes.Go(func() error {
-			// The former nodes accept no certificate of a later CA.
-			target := getTarget(former)
-			httpClient := transport.NewHTTPClient(nil, target)
-			defer httpClient.CloseIdleConnections()
-			status, _ := transport.Call(ctx, transport.NewAdminClient(httpClient, target.GetURL()).GetStatus, &api.GetStatusRequest{})
-			for _, shard := range status.GetShards() {
+			for _, shard := range fetchFormerStatus(ctx, former).GetShards() {
 				if slices.ContainsFunc(formerNodes, func(node entry.Node) bool { return node.Name == shard.Leader }) {
 					return entry.Errorf(entry.CodeUnsafeChange, "former node %s still runs at %s, and %s has leader %s there, whose receipts this history would lack; "+
 						"stop the former nodes first, or for a rehearsal add access=read-only to the object store's URL", former.Name, former.Address, shard.Shard, shard.Leader)
@@ -40,6 +38,45 @@ func CheckFormerNodes(ctx context.Context, formerNodes []entry.Node) error {
 		})
 	}
 	return probes.Wait()
+}
+
+// fetchFormerStatus returns nil if former does not answer.
+func fetchFormerStatus(ctx context.Context, former entry.Node) *api.GetStatusResponse {
+	// The former nodes accept no certificate of a later CA.
+	target := getTarget(former)
+	httpClient := transport.NewHTTPClient(nil, target)
+	defer httpClient.CloseIdleConnections()
+	status, _ := transport.Call(ctx, transport.NewAdminClient(httpClient, target.GetURL()).GetStatus, &api.GetStatusRequest{ListStoredShards: true})
+	return status
+}
+
+// checkRemovedNodes fails if a removed node outside lostNodes answers, and still stores a replica of the named data shard.
+// It may have resumed that shard under a shorter registry.
+func checkRemovedNodes(ctx context.Context, version *registrycopy.Version, name entry.ShardName, lostNodes []uint16) error {
+	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
+	defer cancel()
+	definition, _ := version.GetShard(name)
+	removed := slices.DeleteFunc(version.ListRemovedNodes(), func(node entry.Node) bool {
+		return name.IsRegistry() || !definition.HadReplicaOn(node.Number) || slices.Contains(lostNodes, node.Number)
+	})
+	slices.SortFunc(removed, func(a, b entry.Node) int { return cmp.Compare(a.Number, b.Number) })
+	statuses := make([]*api.GetStatusResponse, len(removed))
+	var probes sync.WaitGroup
+	for i, node := range removed {
+		probes.Go(func() { statuses[i] = fetchFormerStatus(ctx, node) })
+	}
+	probes.Wait()
+	var names, numbers []string
+	for i, node := range removed {
+		if slices.Contains(statuses[i].GetStoredShards(), string(name)) {
+			names, numbers = append(names, node.Name), append(numbers, fmt.Sprint("#", node.Number))
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return entry.Errorf(entry.CodeUnsafeChange, "the removed nodes %s still run with a replica of %s, and may hold receipts that this history would lack; "+
+		"copy their disks, and to give those receipts up add --lost-node '%s'", strings.Join(names, ","), name, strings.Join(numbers, ","))
 }
 
 // CheckFormerMajorities fails if the nodes of state that may be running, other than lostNames, are a majority of a

@@ -59,32 +59,23 @@ func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, na
 		return nil
 	}
 	var logs []*storage.QuarantinedLog
-	// The recovered shard lacks the tombstones that only the write-ahead logs had.
-	var logged []storage.Tombstone
-	var loggedErr error
-	if after == 0 {
-		logged, loggedErr = n.env.Store.ListQuarantinedTombstones(name, shardID)
-	}
 	query := client.Query{Kind: entry.KindTombstone, From: after + 1, To: head.Size}
 	hasEntries, err := n.env.Store.HasQuarantinedEntries(directory)
 	if hasEntries {
-		erase := func(tombstones []storage.Tombstone) error {
+		// The tombstones among those entries are not applied: they have no verdict, and the replicas may have refused them.
+		err = eraseInBatches(logClient.FindRecords(ctx, name, query), func(tombstones []storage.Tombstone) error {
 			return n.env.Store.EraseQuarantinedEntries(directory, shardID, tombstones)
-		}
-		if len(logged) > 0 {
-			err = erase(logged)
-		}
-		err = errors.Join(err, eraseInBatches(logClient.FindRecords(ctx, name, query), erase))
+		})
 	} else if err == nil {
 		logs, err = n.env.Store.OpenQuarantinedLogs(ctx, directory, shardID)
 	}
 	for _, log := range logs {
 		if after == 0 {
-			err = errors.Join(err, log.Compact(ctx), applyLoggedTombstones(ctx, log, logged))
+			err = errors.Join(err, log.Compact(ctx))
 		}
 		err = errors.Join(err, applyTombstonesToQuarantine(ctx, logClient, name, log, query))
 	}
-	if err = errors.Join(err, loggedErr); err != nil {
+	if err != nil {
 		return err
 	}
 	if progress.heads == nil {
@@ -92,18 +83,6 @@ func (n *Node) eraseQuarantinedHistory(ctx context.Context, directory string, na
 	}
 	progress.heads[directory] = head
 	return nil
-}
-
-// applyLoggedTombstones applies those of logged that follow log. It has the others itself, if they are of its history.
-func applyLoggedTombstones(ctx context.Context, log *storage.QuarantinedLog, logged []storage.Tombstone) error {
-	if len(logged) == 0 {
-		return nil
-	}
-	_, last, err := log.ReadTimestamps(ctx)
-	if err != nil {
-		return err
-	}
-	return log.EraseAbandoned(ctx, listTargets(slices.DeleteFunc(slices.Clone(logged), func(tombstone storage.Tombstone) bool { return tombstone.Timestamp < last })))
 }
 
 func listTargets(tombstones []storage.Tombstone) (targets []entry.Target) {
@@ -139,10 +118,7 @@ func eraseInBatches(records iter.Seq2[client.Record, error], erase func([]storag
 // It keeps the events at the positions after the last common one, which are not those that a tombstone names.
 func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, name entry.ShardName, log *storage.QuarantinedLog, query client.Query) (firstErr error) {
 	first := log.Positions.From
-	readFirstTimestamp := sync.OnceValues(func() (int64, error) {
-		timestamp, _, err := log.ReadTimestamps(ctx)
-		return timestamp, err
-	})
+	readFirstTimestamp := sync.OnceValues(func() (int64, error) { return log.ReadFirstTimestamp(ctx) })
 	isCommon := func(record client.Record) (bool, error) {
 		if record.Position > log.Positions.To {
 			return false, nil

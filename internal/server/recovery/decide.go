@@ -36,9 +36,9 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	}
 	lossErr := cmp.Or(salvageErr, recencyErr, d.checkGap(plan), extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan), d.checkDamagedCopies(plan), d.checkStoredShards(plan))
 	if recencyErr != nil {
-		return nil, cmp.Or(d.Survey.CheckAnswers(), lossErr)
+		return nil, cmp.Or(d.Survey.CheckAnswers(), d.addLaterRegistry(lossErr))
 	}
-	return plan, cmp.Or(d.Survey.CheckAnswers(), d.checkObjectStore(plan, lossErr), d.checkRegistry(plan))
+	return plan, cmp.Or(d.Survey.CheckAnswers(), d.addLaterRegistry(d.checkObjectStore(plan, lossErr)), d.checkRegistry(plan))
 }
 
 type decision struct {

@@ -63,6 +63,16 @@ func (c *collector) findLaterMove(ctx context.Context, end batch.Anchor) error {
 	return nil
 }
 
+// addLaterRegistry adds LaterRegistryErr to lossErr, since the position that lossErr offers also overrides checkRegistry.
+func (d *decision) addLaterRegistry(lossErr error) error {
+	if lossErr == nil || d.LaterRegistryErr == nil {
+		return lossErr
+	}
+	refusal := entry.AsError(lossErr)
+	return entry.Errorf(refusal.Code, "%s; but %v; recover %s first, since a longer registry may give up the shard's later receipts too",
+		refusal.Message, d.LaterRegistryErr, entry.GetRegistryName(d.request.Shard.GetCountry()))
+}
+
 // checkRegistry fails if a data shard would resume with an accepted loss although its registry may be stale. A longer
 // registry would reject the heads of the nodes that it has replaced, and so their receipts.
 func (d *decision) checkRegistry(plan *Plan) error {

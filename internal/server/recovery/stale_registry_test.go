@@ -34,3 +34,16 @@ func TestAcceptedLossResumesNoShardUnderAStaleRegistry(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalThatOffersAPositionNamesTheLaterRegistry(t *testing.T) {
+	t.Parallel()
+	history, errMoved := History{Position: 10, Roots: map[uint64]entry.Hash{10: {1}}}, errors.New("has moved shard nl/rtm")
+	current := Prefix{History: History{Position: 5, Roots: map[uint64]entry.Hash{5: {2}}}}
+	evidence := &Evidence{Survey: testReview{}, Applied: history, Log: history, Current: current, LaterRegistryErr: errMoved}
+	_, refusal := Decide(evidence, replica.RecoveryRequest{Shard: "nl/rtm"})
+	for _, expected := range []string{"--accept-loss-after nl/rtm=5", errMoved.Error(), "recover nl/_registry first"} {
+		if refusal == nil || !strings.Contains(refusal.Error(), expected) {
+			t.Errorf("the refusal is %v, expected one with %q", refusal, expected)
+		}
+	}
+}

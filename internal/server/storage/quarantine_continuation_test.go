@@ -64,8 +64,8 @@ func TestTombstoneBeforeARecoveryKeepsTheLaterEventsOfItsKey(t *testing.T) {
 		expectedCount int
 	}{
 		"kept by the recovery":             {Tombstone{Position: keptPosition, Timestamp: 99}, 2},
-		"logged between the events":        {Tombstone{Timestamp: 150}, 1},
-		"logged with the last event":       {Tombstone{Timestamp: 200}, 0},
+		"kept, between the events":         {Tombstone{Position: keptPosition, Timestamp: 150}, 1},
+		"kept, with the last event":        {Tombstone{Position: keptPosition, Timestamp: 200}, 0},
 		"after the recovery, clock behind": {Tombstone{Position: keptPosition + 1, Timestamp: 99}, 0},
 	} {
 		h := newHistory(t, 3)

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -42,7 +41,7 @@ func (s *Store) HasQuarantinedEntries(directory string) (bool, error) {
 
 // Tombstone is a tombstone that applies to the quarantine.
 type Tombstone struct {
-	// Position is that in the recovered shard, or 0 for one of QuarantineEntries.
+	// Position is that in the recovered shard.
 	Position  uint64
 	Timestamp int64
 	Targets   []entry.Target
@@ -61,29 +60,6 @@ func (s *Store) readQuarantinedEntries(directory string, shardID entry.Hash) (_ 
 	}
 	records, err := entry.DecodeRecords(entry.GenesisPosition, rest[8:])
 	return records, binary.BigEndian.Uint64(rest), err
-}
-
-// ListQuarantinedTombstones returns the tombstones that QuarantineEntries has stored for a shard.
-// It skips a directory that it cannot read, and returns that failure too.
-func (s *Store) ListQuarantinedTombstones(name entry.ShardName, shardID entry.Hash) (tombstones []Tombstone, _ error) {
-	directories, firstErr := s.ListQuarantinedShards()
-	for directory, found := range directories {
-		if found != name {
-			continue
-		}
-		var records []entry.Record
-		hasEntries, err := s.HasQuarantinedEntries(directory)
-		if hasEntries {
-			records, _, err = s.readQuarantinedEntries(directory, shardID)
-		}
-		firstErr = cmp.Or(firstErr, err)
-		for _, record := range records {
-			if decoded, err := entry.Decode(record.Data); err == nil && decoded.Kind == entry.KindTombstone {
-				tombstones = append(tombstones, Tombstone{Timestamp: record.Timestamp, Targets: decoded.Tombstone.Targets})
-			}
-		}
-	}
-	return tombstones, firstErr
 }
 
 // EraseQuarantinedEntries applies the targets of tombstones that name a whole key to such a directory, unless it holds another shard

@@ -72,10 +72,10 @@ func (q *QuarantinedLog) GetChainHash(position uint64) (entry.Hash, error) {
 	return hashes[0], nil
 }
 
-// ReadTimestamps returns those of the first and the last intact record, or zeros.
-func (q *QuarantinedLog) ReadTimestamps(ctx context.Context) (first, last int64, _ error) {
-	err := q.scanIntactRecords(ctx, q.Positions, func(stored *storedRecord) { first, last = cmp.Or(first, stored.Timestamp), stored.Timestamp })
-	return first, last, err
+// ReadFirstTimestamp returns that of the first intact record, or 0.
+func (q *QuarantinedLog) ReadFirstTimestamp(ctx context.Context) (first int64, _ error) {
+	err := q.scanIntactRecords(ctx, q.Positions, func(stored *storedRecord) { first = cmp.Or(first, stored.Timestamp) })
+	return first, err
 }
 
 // Compact applies the log's own intact tombstones.

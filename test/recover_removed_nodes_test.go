@@ -1,0 +1,113 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/test/harness"
+)
+
+func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
+	t.Parallel()
+	cluster, older, newer := harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1}), t.TempDir(), t.TempDir()
+	replicas, others := partitionNodes(t, cluster, "nl/_registry")
+	remaining, removed := replicas[0], others[0]
+	if portNodes, _ := partitionNodes(t, cluster, "nl/rtm"); portNodes[0] != removed {
+		cluster.MustRun("", "shard", "move", "nl/rtm", "--from", remaining.Name, "--to", removed.Name)
+	}
+	appendForReceipts(t, cluster, 3)
+	registered, _ := testutil.Must(cluster.Client.GetRegistry(harness.NewContext(t), "nl")).FindNodeByName(removed.Name)
+	cluster.MustRun("", "backup", "nl/*", older)
+	cluster.MustRun("", "node", "drain", "nl", removed.Name)
+	cluster.MustRun("", "node", "remove", "nl", removed.Name)
+	cluster.MustRun("", "backup", "nl/*", newer)
+	wipeNodes(t, cluster.Nodes...)
+	for _, process := range cluster.Nodes {
+		restoreOnNode(cluster, process, older)
+	}
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the port resumes on the removed node", func() bool {
+		return cluster.Run("", "recover", "nl/rtm", "--head", filepath.Join(older, "heads")).ExitCode == 0
+	})
+	cluster.MustRun(`{"key":"interim","type":"gate_in"}`, "append", "nl/rtm")
+
+	wipeNodes(t, remaining)
+	restoreOnNode(cluster, remaining, newer)
+	cluster.MustStart(remaining)
+	heads, number := filepath.Join(newer, "heads"), fmt.Sprint("#", registered.Number)
+	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
+	harness.WaitUntil(t, "recover names the removed node", func() bool {
+		result := cluster.Run("", "recover", "nl/rtm", "--head", heads)
+		if strings.Contains(result.Stdout, `"recovered":true`) {
+			t.Fatalf("expected a refusal: %s", result)
+		}
+		return strings.Contains(result.Stderr, "the removed nodes "+removed.Name+" still run")
+	})
+	harness.WaitUntil(t, "the named node ends the refusal", func() bool {
+		result := cluster.Run("", "recover", "nl/rtm", "--head", heads, "--lost-node", number, "--dry-run")
+		return result.ExitCode == 0 && !strings.Contains(result.Stdout, `"refusal"`)
+	})
+
+	removed.Stop()
+	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
+	var err error
+	if !strings.Contains(cluster.MustRun("", "read", "nl/rtm").Stdout, "interim") {
+		err = errors.New("the receipt of a stopped, removed node is lost, although no flag named it")
+	}
+	testutil.ExpectFailure(t, "no flag named it", err)
+}
+
+// Only a damaged copy of the registry has the move of the port, and the removal of the node that the backup names for it.
+func TestPortResumesAfterAMoveThatFollowsItsOnlyBackup(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 1, Shards: []entry.ShardName{"nl/ams"}}), t.TempDir()
+	replicas, others := partitionNodes(t, cluster, "nl/_registry")
+	remaining, removed, survivor := replicas[0], others[1], others[0]
+	if firstPort, _ := partitionNodes(t, cluster, "nl/ams"); firstPort[0] != remaining {
+		cluster.MustRun("", "shard", "move", "nl/ams", "--from", firstPort[0].Name, "--to", remaining.Name)
+	}
+	cluster.MustRun("", "shard", "create", "nl/rtm", "--nodes", removed.Name)
+	receipts := appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "backup", "nl/*", directory)
+	cluster.MustRun("", "shard", "move", "nl/rtm", "--from", removed.Name, "--to", remaining.Name)
+	cluster.MustRun("", "node", "drain", "nl", removed.Name)
+	cluster.MustRun("", "node", "remove", "nl", removed.Name)
+	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
+	harness.WaitUntil(t, "the survivor has copied the registry", func() bool { return waitForRegistryHead(t, survivor).Size >= size })
+	survivor.Stop()
+	wipeNodes(t, remaining, removed)
+	damageCopyState(t, filepath.Join(survivor.DataDirectory, "storage", "shards", "zz.registry-copy"))
+	restoreOnNode(cluster, remaining, directory)
+	restoreOnNode(cluster, removed, directory)
+	cluster.MustStart(cluster.Nodes...)
+	heads := filepath.Join(directory, "heads")
+
+	var preview harness.Result
+	harness.WaitUntil(t, "the dry run has a plan for each shard", func() bool {
+		preview = cluster.Run("", "recover", "nl/*", "--head", heads, "--dry-run")
+		// Any other refusal ends once the nodes have connected.
+		return preview.ExitCode == 0 && (!strings.Contains(preview.Stdout, `"refusal"`) || strings.Contains(preview.Stdout, "restore a newer backup"))
+	})
+	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
+	removed.Stop()
+	refusal := waitForRecoverOutcome(t, cluster, "restore a newer backup", "nl/rtm", "--head", heads)
+	testutil.ExpectFailure(t, "restore a newer backup", refusal)
+	var err error
+	if !strings.Contains(preview.Stdout, `"refusal"`) {
+		err = errors.New("recover refuses what its dry run did not")
+	}
+	testutil.ExpectFailure(t, "its dry run did not", err)
+
+	cluster.MustRun("", "backup", "nl/_registry", directory)
+	wipeNodes(t, remaining)
+	restoreOnNode(cluster, remaining, directory)
+	cluster.MustStart(remaining)
+	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
+	requireReceiptsInLog(t, cluster, receipts)
+}
