@@ -49,6 +49,15 @@ func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
 		}
 		return strings.Contains(result.Stderr, "the removed nodes "+removed.Name+" still run")
 	})
+	var dryRunErr error
+	harness.WaitUntil(t, "a dry run names the removed node", func() bool {
+		result := cluster.Run("", "recover", "nl/rtm", "--head", heads, "--dry-run")
+		if dryRunErr = nil; result.ExitCode != 0 {
+			dryRunErr = fmt.Errorf("the dry run exits with %d", result.ExitCode)
+		}
+		return strings.Contains(result.Stdout+result.Stderr, "the removed nodes "+removed.Name+" still run")
+	})
+	testutil.ExpectFailure(t, "the dry run exits with 3", dryRunErr)
 	harness.WaitUntil(t, "the named node ends the refusal", func() bool {
 		result := cluster.Run("", "recover", "nl/rtm", "--head", heads, "--lost-node", number, "--dry-run")
 		return result.ExitCode == 0 && !strings.Contains(result.Stdout, `"refusal"`)
