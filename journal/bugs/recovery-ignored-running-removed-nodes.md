@@ -15,3 +15,5 @@ The port had resumed through `--accept-loss-after`, through a `recover` of the p
 
 **Still open.** The port can still resume there, and the longer registry rejects those receipts. A removed node that does not answer counts as lost without a flag, since most are gone for good; that test ends with this expected failure.
 A recovering node of an earlier release asks none.
+
+The check first refused every rehearsal beside a running country, which `TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys` showed. A node whose store has `access=read-only` now skips it.

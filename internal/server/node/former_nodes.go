@@ -18,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 )
 
 // CheckFormerNodes fails if one of formerNodes answers, and knows a leader among them. They would issue
@@ -51,8 +52,11 @@ func fetchFormerStatus(ctx context.Context, former entry.Node) *api.GetStatusRes
 }
 
 // checkRemovedNodes fails if a removed node outside lostNodes answers, and still stores a replica of the named data shard.
-// It may have resumed that shard under a shorter registry.
-func checkRemovedNodes(ctx context.Context, version *registrycopy.Version, name entry.ShardName, lostNodes []uint16) error {
+// It may have resumed that shard under a shorter registry. A rehearsal has removed all nodes of a country that keeps running.
+func (n *Node) checkRemovedNodes(ctx context.Context, version *registrycopy.Version, name entry.ShardName, lostNodes []uint16) error {
+	if objectstore.IsReadOnly(n.config.ObjectStore) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
 	defer cancel()
 	definition, _ := version.GetShard(name)

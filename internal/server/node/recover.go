@@ -47,7 +47,7 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 			}
 		}
 	}
-	if err := checkRemovedNodes(ctx, version, hosted.GetName(), request.LostNodes); err != nil {
+	if err := n.checkRemovedNodes(ctx, version, hosted.GetName(), request.LostNodes); err != nil {
 		return nil, nil, err
 	}
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
