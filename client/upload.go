@@ -259,7 +259,7 @@ func (u *upload) submitBatch(ctx context.Context, batch []queuedEntry) error {
 		switch code := entry.GetCode(confirmed.Err); {
 		case isGrantReplaced && isDeniedByGrant(code), code == entry.CodeWrongKey && u.client.isGrantForeign(ctx, shard, content):
 			confirmed = newReplacedGrantResult(content.Grant)
-		case isReversedByRotation(code) || hasNoncanonicalKey(confirmed):
+		case isReversedByRotation(code) && confirmed.Outcome == Refused, hasNoncanonicalKey(confirmed):
 			confirmed = u.client.fenceSequence(ctx, shard, content, resolved.entries[failedIndex])
 		}
 		if results[failedIndex] = confirmed; confirmed.hasUsedSequence() {
