@@ -130,10 +130,12 @@ type signedCondition struct {
 	erasure *entry.ErasureCondition
 	// holdKeys are those of a tombstone, which may have them without erasure. It then has no condition.
 	holdKeys [][]byte
+	// omitsFallback makes a failure append nothing, and gives it entry.CodeUnsafeChange.
+	omitsFallback bool
 }
 
 func (c *signedCondition) hasFallback() bool {
-	return c.erasure == nil && c.holdKeys == nil || c.fallbackDigest != entry.Hash{}
+	return c.erasure == nil && c.holdKeys == nil && !c.omitsFallback || c.fallbackDigest != entry.Hash{}
 }
 
 func (c *signedCondition) encodeInto(message *api.ConditionalEntry) {

@@ -106,8 +106,8 @@ func (u *upload) checkFormerSignatures(ctx context.Context, batch []queuedEntry)
 		if found >= 0 {
 			probe := candidates[found]
 			probes = append(probes, probe)
-			// The shard may append this probe's fallback, and later probes would then precede the entry.
-			if probe.record.condition != nil && states[signerKey{probe.record.getShard(u.shard), probe.content.Signatures[0].PublicKey}] == nil {
+			// The shard may append this probe's fallback, and then those of its successors.
+			if probe.record.condition != nil && probe.mayBeOpen {
 				break
 			}
 		} else if len(probes) > 0 {
@@ -125,10 +125,14 @@ func (u *upload) submitProbes(ctx context.Context, batch, probes []queuedEntry) 
 	shard := probes[0].record.getShard(u.shard)
 	request := submission{client: u.client, shard: shard, isAmbiguous: make([]bool, len(probes)), keepProofs: true}
 	for _, probe := range probes {
-		if probe.record.condition != nil {
-			probe.record.condition.lastPosition = impossiblePosition
+		condition := probe.record.condition
+		if condition != nil {
+			condition.lastPosition = impossiblePosition
+		} else if probe.mayBeOpen {
+			// A condition is not signed, and a saved entry gets its receipt regardless of it.
+			condition = &signedCondition{lastPosition: impossiblePosition, omitsFallback: true}
 		}
-		request.entries = append(request.entries, signedEntry{probe.record.data, probe.record.condition, u.getForPort(shard)})
+		request.entries = append(request.entries, signedEntry{probe.record.data, condition, u.getForPort(shard)})
 	}
 	results := request.submitAll(ctx)
 	if results[0].Outcome != Saved && !results[0].hasUsedSequence() && request.refusal != nil {
@@ -138,7 +142,7 @@ func (u *upload) submitProbes(ctx context.Context, batch, probes []queuedEntry) 
 		switch {
 		case first.hasUsedSequence(): // The entries after a saved fallback can be saved.
 			u.failedConditions[formerSequence{probes[0].getSessionKey(), probes[0].content.Sequence}] = true
-		case request.refusal != nil && first.Outcome == Refused && (endsSession(code) || isDeniedByGrant(code) || code == entry.CodeKeyRevoked):
+		case request.refusal != nil && first.Outcome == Refused && (endsSession(code) || isDeniedByGrant(code) || code == entry.CodeKeyRevoked || code == entry.CodeUnsafeChange && probes[0].mayBeOpen):
 			u.failedSequences[probes[0].getSessionKey()] = probes[0].content.Sequence
 		default:
 			return first.Err
@@ -189,8 +193,7 @@ func (u *upload) hasSessionFailed(signed queuedEntry) bool {
 	return hasFailed && signed.content.Sequence >= failedSequence || u.failedConditions[formerSequence{signed.getSessionKey(), signed.content.Sequence}]
 }
 
-// listSignedCandidates returns queued with each former signature under which the shard may have it. Submitting one appends nothing,
-// except those that isSequenceOpen cannot check. They come last, and only for an entry that would otherwise be appended.
+// listSignedCandidates returns queued with each former signature under which the shard may have it. submitProbes appends the events of none.
 func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, states map[signerKey]*writerState) (candidates []queuedEntry, _ error) {
 	var records []outboxRecord
 	if err := u.runReadTransaction(func(tx *bbolt.Tx) error {
@@ -204,7 +207,6 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 	}); err != nil {
 		return nil, u.convertError(err)
 	}
-	var unchecked []queuedEntry
 	for _, record := range records {
 		content, err := entry.Decode(record.data)
 		shard, former, current := record.getShard(u.shard), record.condition, queued.record.condition
@@ -219,16 +221,8 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 		isOpen, isKnown, err := u.isSequenceOpen(ctx, shard, content, states)
 		if err != nil {
 			return nil, err
-		} else if isOpen || !isKnown && queued.record.isSuperseded {
+		} else if isOpen {
 			continue
-		}
-		if !isKnown && queued.isSigned() {
-			// Unless its sequence number is open, the shard may have the current signature, which must be submitted first.
-			if isCurrentOpen, _, err := u.isSequenceOpen(ctx, queued.record.getShard(u.shard), queued.content, states); err != nil {
-				return nil, err
-			} else if !isCurrentOpen {
-				continue
-			}
 		}
 		for index, event := range cloneWithCanonicalKeys(queued.content.Events) {
 			event.Salt = content.Events[index].Salt
@@ -241,11 +235,8 @@ func (u *upload) listSignedCandidates(ctx context.Context, queued queuedEntry, s
 		if candidate.record.data = content.Encode(); verifier.Prepare(shardID, [][]byte{candidate.record.data})[0].Err != nil {
 			continue
 		}
-		if isKnown {
-			candidates = append(candidates, candidate)
-		} else {
-			unchecked = append(unchecked, candidate)
-		}
+		candidate.mayBeOpen = !isKnown
+		candidates = append(candidates, candidate)
 	}
-	return append(candidates, unchecked...), nil
+	return candidates, nil
 }

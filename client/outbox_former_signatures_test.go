@@ -119,27 +119,37 @@ func TestKeyWithoutReadPermissionUploadsTheEntriesOfARevokedKey(t *testing.T) {
 }
 
 func TestKeyWithoutReadPermissionSavesAnEntryWithTwoSignaturesOnce(t *testing.T) {
-	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
-	device := f.Log.AddWriter("device", entry.PermissionAppend).Signers[0]
-	first, second := f.Log, f.Log.Fork(f.Log.GetPosition())
-	enqueuePayloads(t, outbox, "p", "q")
-	f.interruptUpload(outbox, "q", true)
-	f.restoreLog(second)
-	f.interruptUpload(outbox, "q", true)
-	f.Log = first
-	f.SetBehavior(fakecluster.Behavior{Log: first, HidesOtherWriters: true})
-	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(device), nil))
-	var err error
-	if actual := listPayloads(t, first); len(actual) != 2 {
-		err = fmt.Errorf("the log has %v", actual)
+	for _, restored := range []string{"first", "second", "backup"} {
+		t.Run(restored, func(t *testing.T) {
+			f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
+			device := f.Log.AddWriter("device", entry.PermissionAppend).Signers[0]
+			histories := map[string]*logtest.Log{"first": f.Log, "second": f.Log.Fork(f.Log.GetPosition()), "backup": f.Log.Fork(f.Log.GetPosition())}
+			enqueuePayloads(t, outbox, "p", "q")
+			f.interruptUpload(outbox, "q", true)
+			f.restoreLog(histories["second"])
+			f.interruptUpload(outbox, "q", true)
+			f.Log = histories[restored]
+			f.SetBehavior(fakecluster.Behavior{Log: f.Log, HidesOtherWriters: true})
+			testutil.RequireNoError(t, outbox.Upload(t.Context(), f.NewClient(device), nil))
+			if restored == "first" {
+				f.requirePayloads("p", "q")
+			} else {
+				f.requirePayloads("q")
+			}
+		})
 	}
-	testutil.ExpectFailure(t, "the log has [p q q]", err)
 }
 
 func TestKeyWithoutReadPermissionKeepsALostConditionalEntryInOrder(t *testing.T) {
+	t.Run("predecessor lost", func(t *testing.T) { checkLostConditionalEntry(t, 0) })
+	t.Run("predecessor kept", func(t *testing.T) { checkLostConditionalEntry(t, 1) })
+}
+
+// checkLostConditionalEntry restores a backup with keptCount of three entries, of which the second has a condition.
+func checkLostConditionalEntry(t *testing.T, keptCount uint64) {
 	f, outbox := newFixture(t, 1), openOutbox(t, t.TempDir())
 	device := f.Log.AddWriter("device", entry.PermissionAppend).Signers[0]
-	backup := f.Log.Fork(f.Log.GetPosition())
+	backupPosition := f.Log.GetPosition() + keptCount
 	entries := []client.OutboxEntry{{ID: []byte("first"), Events: []entry.Event{newEvent("first")}}, newBoxEntry("hold"), newBoxEntry("scan")}
 	entries[1].IfLastPosition = new(uint64)
 	testutil.RequireNoError(t, outbox.Enqueue(entries...))
@@ -147,6 +157,7 @@ func TestKeyWithoutReadPermissionKeepsALostConditionalEntryInOrder(t *testing.T)
 	testutil.RequireNoError(t, outbox.Upload(t.Context(), f.client, nil))
 	f.requireUploaded(outbox, "first", "hold", "scan")
 
+	backup := f.Log.Fork(backupPosition)
 	f.Log = backup
 	// The nodes ignore conditions. A replica saves the fallback of a probe, whose condition always fails.
 	f.SetBehavior(fakecluster.Behavior{Log: backup, HidesOtherWriters: true, InterceptAppend: func(data []byte, handle appendHandler) *api.AppendResult {
@@ -157,7 +168,9 @@ func TestKeyWithoutReadPermissionKeepsALostConditionalEntryInOrder(t *testing.T)
 		fallback := decoded.DeriveFallback()
 		fallback.Sign(backup.ID, f.client.GetSigner())
 		result := handle(fallback.Encode())
-		result.Error = transport.EncodeError(entry.Errorf(entry.CodeConditionFailed, "refused by the test"))
+		if result.GetError() == nil {
+			result.Error = transport.EncodeError(entry.Errorf(entry.CodeConditionFailed, "refused by the test"))
+		}
 		return result
 	}})
 	logClient := f.NewClient(device)

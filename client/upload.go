@@ -28,6 +28,8 @@ type queuedEntry struct {
 	proof        *verifier.ReceiptFile
 	// unansweredRecord is set by markUnanswered.
 	unansweredRecord *outboxRecord
+	// mayBeOpen is set for a former signature whose sequence number isSequenceOpen cannot check.
+	mayBeOpen bool
 }
 
 func (q *queuedEntry) isSigned() bool { return q.content.Signatures[0] != entry.Signature{} }

@@ -11,4 +11,4 @@ A stop was rejected, since it would also block a key replacement with two interr
 
 **Test.** `TestKeyWithoutReadPermissionSavesAnEntryOfARevokedKeyOnce`. The tester's case passes.
 
-**Cost.** One more state query for such a batch. The case of a live former key [stays open](replaced-key-blocked-an-outbox.md).
+**Cost.** One more state query for such a batch. The fix for [a live former key](new-key-doubled-a-live-keys-lines.md) has since replaced this one.

@@ -8,7 +8,6 @@
 
 **Fix.** If the query is denied, the upload resends that signature before it would sign the entry again, after those that it could check. The shard returns the receipt, saves it or refuses it. A superseded entry skips it, and so does a signed one [whose signature may be saved](new-key-doubled-a-revoked-keys-lines.md).
 
-**Test.** `TestKeyWithoutReadPermissionUploadsTheEntriesOfARevokedKey`. The random runs do not deny the query, since they would meet the open part.
+**Test.** `TestKeyWithoutReadPermissionUploadsTheEntriesOfARevokedKey`.
 
-**Open.** If the entry was unanswered in two histories, the resent signature can be saved beside the other. That needs two restores, and a new key without `read` while the former one is still live.
-A stop would also block each ordinary key replacement, since the new key cannot ask whether the former one is revoked. `TestKeyWithoutReadPermissionSavesAnEntryWithTwoSignaturesOnce` is the expected failure.
+**Later.** That resend could [double a line](new-key-doubled-a-live-keys-lines.md). It now appends no event.

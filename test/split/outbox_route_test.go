@@ -107,6 +107,47 @@ func TestOutboxKeepsAnUnansweredSignatureWhileItsPortIsLost(t *testing.T) {
 	}
 }
 
+func TestKeyWithoutReadPermissionFindsAnEntryUnderEachSignatureOfALiveKey(t *testing.T) {
+	f, emptyBackup, firstBackup := startFixture(t, singleNode), t.TempDir(), t.TempDir()
+	former, present := f.addKey(f.Client, "former", 0), f.addKey(f.Client, "present", 0)
+	restoreBackup := func(backup string) {
+		f.restoreSingleNode(backup)
+		testutil.Must(f.Client.GetConfirmedRegistry(harness.NewContext(t), "nl"))
+	}
+	// The signature of a second entry continues its session, so a history without the first needs another one.
+	// The last call leaves firstBackup with every entry but its own second one, whose sequence number is open there.
+	uploadUnanswered := func(outbox *client.Outbox, key string) {
+		f.enqueueKeys(outbox, "before "+key)
+		err := outbox.Upload(harness.NewContext(t), former, func(client.OutboxResult) {
+			f.MustRun("", "backup", "nl/*", firstBackup)
+			f.enqueueKeys(outbox, key)
+			outbox.ReceiptDirectory = filepath.Join(t.TempDir(), "absent")
+		})
+		outbox.ReceiptDirectory = ""
+		testutil.RequireCode(t, err, entry.CodeInternal)
+	}
+	f.MustRun("", "backup", "nl/*", emptyBackup)
+	kept, lost := f.openOutbox(), f.openOutbox()
+	uploadUnanswered(kept, "kept")
+	uploadUnanswered(lost, "lost")
+	restoreBackup(emptyBackup)
+	f.uploadWithoutReceipts(kept, former)
+	f.uploadWithoutReceipts(lost, former)
+	restoreBackup(firstBackup)
+	for _, outbox := range []*client.Outbox{kept, lost} {
+		testutil.RequireNoError(t, outbox.Upload(harness.NewContext(t), present, nil))
+	}
+	var keys []string
+	for _, record := range f.ReadLog(country) {
+		for _, event := range record.Events {
+			keys = append(keys, event.Key)
+		}
+	}
+	if expected := []string{"before kept", "kept", "before lost", "lost"}; !slices.Equal(keys, expected) {
+		t.Errorf("the log has the keys %q, expected %q", keys, expected)
+	}
+}
+
 func TestOutboxWithoutAnEpochFollowsAPortThatARestoreLoses(t *testing.T) {
 	f, backup, directory := startFixture(t, singleNode), t.TempDir(), t.TempDir()
 	f.MustRun("", "backup", "nl/*", backup)
@@ -147,6 +188,8 @@ func TestOtherKeyUploadsAnEntryThatWasSignedForTheCountryShard(t *testing.T) {
 	// Only the end of the first key's grant rules out that the country's shard still saves the signed copy.
 	if err := outbox.Upload(harness.NewContext(t), second, nil); entry.GetCode(err) != entry.CodeWrongKey || !strings.Contains(err.Error(), "revoke the grant") {
 		t.Fatalf("the upload returned %v, expected wrong_key with the advice to revoke the grant", err)
+	} else if !strings.Contains(err.Error(), "before that port opened") {
+		t.Errorf("the upload returned %v, expected the opening of the port as the cause", err)
 	}
 	f.MustRun("", "revoke", "nl/*", "--public-key", formatKey(first))
 	testutil.RequireNoError(t, outbox.Upload(harness.NewContext(t), second, nil))

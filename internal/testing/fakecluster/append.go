@@ -3,6 +3,7 @@ package fakecluster
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -62,6 +63,11 @@ func NewRefusal(err *entry.Error) *api.AppendResult {
 
 // Commit judges data as a replica does once it is committed, and appends it to log if it is valid.
 func (c *Cluster) Commit(log *logtest.Log, data []byte) *api.AppendResult {
+	return c.commitEntry(log, data, false)
+}
+
+// commitEntry is Commit. With isConditionFalse, it refuses an entry that it would append.
+func (c *Cluster) commitEntry(log *logtest.Log, data []byte, isConditionFalse bool) *api.AppendResult {
 	c.appendMutex.Lock()
 	defer c.appendMutex.Unlock()
 	index, prepared := c.updateIndex(log), &verifier.Prepare(log.ID, [][]byte{data})[0]
@@ -73,6 +79,8 @@ func (c *Cluster) Commit(log *logtest.Log, data []byte) *api.AppendResult {
 		}
 	}
 	switch err := index.Check(prepared, log.GetClock()); {
+	case err == nil && isConditionFalse:
+		return NewRefusal(entry.Errorf(entry.CodeConditionFailed, "the condition is false"))
 	case err == nil:
 		saved.position = log.AppendData(data).Position
 	case prepared.Err != nil || !isUsed:
@@ -88,8 +96,10 @@ func (n *Node) handleRequest(ctx context.Context, request *api.AppendRequest) (*
 	if err := n.waitUntilRunning(ctx); err != nil {
 		return nil, err
 	}
-	// Like a faulty replica, a node ignores conditions.
+	// Like a faulty replica, a node ignores conditions, except one without a fallback that no position can meet.
+	isConditionFalse := map[int]bool{}
 	for _, conditional := range request.GetConditionalEntries() {
+		isConditionFalse[len(request.Entries)] = conditional.GetIfLastPosition() >= math.MaxInt64 && len(conditional.GetFallbackSignature()) == 0
 		request.Entries = append(request.Entries, conditional.GetEntry())
 	}
 	if len(request.GetEntries()) == 0 {
@@ -101,14 +111,14 @@ func (n *Node) handleRequest(ctx context.Context, request *api.AppendRequest) (*
 	}
 	// A follower forwards to the leader.
 	leader := n.cluster.getLeader()
-	handle := func(data []byte) *api.AppendResult {
-		if leader == nil {
-			return NewRefusal(entry.Errorf(entry.CodeNoQuorum, "shard %s has no leader", log.Name))
-		}
-		return n.cluster.Commit(log, data)
-	}
 	response := &api.AppendResponse{}
 	for i, data := range request.GetEntries() {
+		handle := func(data []byte) *api.AppendResult {
+			if leader == nil {
+				return NewRefusal(entry.Errorf(entry.CodeNoQuorum, "shard %s has no leader", log.Name))
+			}
+			return n.cluster.commitEntry(log, data, isConditionFalse[i])
+		}
 		var result *api.AppendResult
 		intercept := n.getBehavior().InterceptAppend
 		if intercept == nil && leader != nil {
