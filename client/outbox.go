@@ -101,6 +101,8 @@ type Outbox struct {
 	// nextDeferredCheckTime and postponements, which is keyed by ID, are guarded by uploadMutex.
 	nextDeferredCheckTime time.Time
 	postponements         map[string]postponement
+	// isDeferredCheckDue overrides nextDeferredCheckTime once.
+	isDeferredCheckDue atomic.Bool
 	// closeMutex is held for reading by read transactions, which may use the pages that zeroFreePages overwrites.
 	// It is taken after uploadMutex, and never inside a transaction.
 	closeMutex sync.RWMutex

@@ -66,7 +66,7 @@ func (u *upload) checkOrDefer(ctx context.Context, receipt Receipt, check func(c
 	ctx, cancel := context.WithTimeout(ctx, u.client.cluster.timeout/2)
 	defer cancel()
 	err := check(ctx, receipt)
-	if err == nil || entry.GetCode(err) == entry.CodeChainMismatch {
+	if isReceiptVerdict(err) {
 		return true, err
 	}
 	if errors.Is(ctx.Err(), context.Canceled) {
@@ -83,9 +83,36 @@ func (u *upload) checkOrDefer(ctx context.Context, receipt Receipt, check func(c
 	}))
 }
 
+// ProbeDeferredReceipt does nothing unless the entry with id has a receipt that the shard could not prove, which Upload checks only once
+// a minute. It then waits up to half of c's timeout for a proof, without delaying an Upload. If it gets one, the next Upload checks that receipt.
+func (o *Outbox) ProbeDeferredReceipt(ctx context.Context, c *Client, id []byte) {
+	var receipts []Receipt
+	// GetResult reports a failed read and a damaged record.
+	_ = o.runReadTransaction(func(tx *bbolt.Tx) error {
+		if record, _ := decodeOutboxRecord(id, tx.Bucket(entriesBucket).Get(id)); record.outcome == Saved && isDeferred(tx, record.getReceipt(o.shard)) {
+			receipts = listDeferred(tx)
+		}
+		return nil
+	})
+	if len(receipts) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.cluster.timeout/2)
+	defer cancel()
+	// checkDeferredReceipts begins with the last.
+	if isReceiptVerdict(c.CheckReceipt(ctx, receipts[len(receipts)-1])) {
+		o.isDeferredCheckDue.Store(true)
+	}
+}
+
+// isReceiptVerdict reports whether err, a result of CheckReceipt, shows that the chain has the receipt or lacks it.
+func isReceiptVerdict(err error) bool {
+	return err == nil || entry.GetCode(err) == entry.CodeChainMismatch
+}
+
 // checkDeferredReceipts stops at the first that stays deferred.
 func (u *upload) checkDeferredReceipts(ctx context.Context) error {
-	if time.Now().Before(u.nextDeferredCheckTime) {
+	if !u.isDeferredCheckDue.Swap(false) && time.Now().Before(u.nextDeferredCheckTime) {
 		return nil
 	}
 	var receipts []Receipt

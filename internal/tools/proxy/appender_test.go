@@ -162,9 +162,33 @@ func TestRepeatGetsItsReceiptOnceTheShardCanProveIt(t *testing.T) {
 		cluster.SetBehavior(fakecluster.Behavior{UnprovablePosition: cluster.Log.GetPosition()})
 		testutil.RequireCode(t, sendRequest(), entry.CodeOutcomeUnknown)
 		cluster.SetBehavior(fakecluster.Behavior{})
-		testutil.ExpectFailure(t, "repeat the request with the same idempotency key", sendRequest())
-		time.Sleep(2 * time.Minute)
 		testutil.RequireNoError(t, sendRequest())
+	})
+}
+
+func TestRepeatWithAnUnprovableReceiptDelaysNoOtherRequest(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		cluster := fakecluster.StartInVirtualTime(t, 1)
+		options := cluster.GetClientOptions(cluster.Country.AdminSigner)
+		options.Timeout = 10 * time.Second
+		logClient := testutil.Must(client.New(options))
+		defer logClient.Close()
+		appender := testutil.Must(OpenAppender(logClient, t.TempDir(), time.Hour))
+		defer appender.Close()
+		content := Content{Events: []entry.Event{entry.NewEvent("scan", []byte("box"), nil)}}
+		sendRequest := func(key string) error { return appender.AppendEvents(t.Context(), cluster.Log.Name, key, content).Err }
+		testutil.RequireNoError(t, sendRequest("repeated"))
+		cluster.SetBehavior(fakecluster.Behavior{UnprovablePosition: cluster.Log.GetPosition()})
+		testutil.RequireCode(t, sendRequest("repeated"), entry.CodeOutcomeUnknown)
+		repeatErrors := make(chan error)
+		go func() { repeatErrors <- sendRequest("repeated") }()
+		synctest.Wait()
+		startTime := time.Now()
+		testutil.RequireNoError(t, sendRequest("new"))
+		if duration := time.Since(startTime); duration > time.Second {
+			t.Errorf("the new request took %s, expected at most 1s", duration)
+		}
+		testutil.RequireCode(t, <-repeatErrors, entry.CodeOutcomeUnknown)
 	})
 }
 

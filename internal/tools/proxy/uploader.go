@@ -72,6 +72,7 @@ func newRequest(idempotencyKey string, content Content) *request {
 
 func (u *uploader) appendOnce(ctx context.Context, pending *request) client.Result {
 	u.adoptEarlierID(pending)
+	u.outbox.ProbeDeferredReceipt(ctx, u.client, pending.ID)
 	// A queued condition that cannot be resolved now would delay all later requests.
 	if pending.IfLastPosition != nil && len(pending.Events) > 0 && u.isUnqueued(pending) {
 		// The country's shard judges the condition of a port that is not open.
