@@ -1,4 +1,5 @@
 import { Country } from "./country.js";
+import { TransferDeadline } from "./deadline.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { type Head, verifyKeptHead } from "./head.js";
 import { verifyInheritedHead } from "./inheritance.js";
@@ -26,7 +27,10 @@ export interface ClientOptions {
   key: SigningKey;
   /** The grants that the key's holder has consented to. Without any for a shard, the key's first grant there is trusted. */
   pins?: readonly Pin[];
-  /** The deadline of one append, or of one page of a read, with all its retries. The default is 10,000. */
+  /**
+   * The deadline of one append, or of one page of a read, with all its retries. The time in which a page arrives does
+   * not count. The default is 10,000.
+   */
   timeoutMs?: number;
 }
 
@@ -131,11 +135,11 @@ export class Client {
 
   private async fetchPage(shard: string, replay: Replay, toPosition: bigint): Promise<HashedRecord[]> {
     const country = this.getCountry(shard);
-    const signal = this.createDeadline();
+    const { signal, recordChunk } = new TransferDeadline(this.timeoutMs);
     const fromPosition = replay.position + 1n;
     return country.callReplicas(shard, signal, async (endpoint) => {
       const request = { shard, fromPosition, toPosition, minPosition: toPosition };
-      const { page } = await endpoint.callMethod("ReadService/Read", request, signal);
+      const { page } = await endpoint.callMethod("ReadService/Read", request, signal, recordChunk);
       const head = await country.verifyServedHead(shard, page, signal);
       const records = replay.hashRecords(decodePage(page.records, fromPosition));
       const chainHashes = records.map(({ chainHash }) => chainHash);
@@ -148,7 +152,7 @@ export class Client {
 
   private async createSearch(shard: string): Promise<Search> {
     const registered = (await this.getRegistry(shard)).getShard(shard);
-    return new Search(this.getCountry(shard), registered, () => this.createDeadline());
+    return new Search(this.getCountry(shard), registered, this.timeoutMs);
   }
 
   private createDeadline(): AbortSignal {

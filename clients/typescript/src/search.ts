@@ -1,4 +1,5 @@
 import type { Country } from "./country.js";
+import { TransferDeadline } from "./deadline.js";
 import { checkErasureClaims, createStubError, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
 import type { Head } from "./head.js";
@@ -26,14 +27,17 @@ export class Search {
   constructor(
     private readonly country: Country,
     private readonly shard: Shard,
-    private readonly createDeadline: () => AbortSignal,
+    private readonly timeoutMs: number,
   ) {}
 
   /** Yields every accepted match up to a confirmed head, in order of position. */
   async *findRecords(query: Query): AsyncGenerator<DecodedRecord, void> {
     const problem = "kind" in query ? undefined : findKeyProblem(Buffer.from(query.key).toString());
     ensure(problem === undefined, "invalid_argument", problem ?? "");
-    const { size: treeSize } = await this.country.getConfirmedHead(this.shard.name, this.createDeadline());
+    const { size: treeSize } = await this.country.getConfirmedHead(
+      this.shard.name,
+      AbortSignal.timeout(this.timeoutMs),
+    );
     const selectors =
       "kind" in query
         ? [query]
@@ -71,7 +75,7 @@ export class Search {
   private async fetchAgreedList(scope: ListScope): Promise<PositionList> {
     const { selector } = scope;
     const shard = this.shard.name;
-    const signal = this.createDeadline();
+    const { signal, recordChunk } = new TransferDeadline(this.timeoutMs);
     const request = {
       shard,
       fromPosition: scope.firstPosition,
@@ -86,6 +90,7 @@ export class Search {
         "ReadService/FindPositions",
         request,
         signal,
+        recordChunk,
       );
       const list = { ...scope, ...fields };
       checkListBounds(list);
@@ -121,9 +126,9 @@ export class Search {
   /** Returns the records at a non-empty prefix of `positions`, each proved into a signed head. */
   private async fetchRecords(positions: bigint[], checksStubs: boolean): Promise<DecodedRecord[]> {
     const shard = this.shard.name;
-    const signal = this.createDeadline();
+    const { signal, recordChunk } = new TransferDeadline(this.timeoutMs);
     return this.country.callReplicas(shard, signal, async (endpoint, node) => {
-      const response = await endpoint.callMethod("ReadService/GetRecords", { shard, positions }, signal);
+      const response = await endpoint.callMethod("ReadService/GetRecords", { shard, positions }, signal, recordChunk);
       const head = await this.country.verifyServedHead(shard, response, signal);
       const isPrefix =
         response.records.length > 0 && response.records.every(({ position }, index) => position === positions[index]);
@@ -142,7 +147,7 @@ export class Search {
     const claims = records.flatMap(getErasureClaims);
     if (claims.some(({ erasedBy }) => erasedBy > head.size)) {
       // Only a confirmed head shows that a cited position does not exist, so that nothing waits for it.
-      const { size } = await this.country.getConfirmedHead(this.shard.name, this.createDeadline());
+      const { size } = await this.country.getConfirmedHead(this.shard.name, AbortSignal.timeout(this.timeoutMs));
       const falseClaim = claims.find(({ erasedBy }) => erasedBy > size);
       if (falseClaim) throw createStubError(falseClaim);
     }

@@ -7,14 +7,13 @@ import type { z } from "zod";
 import { errorSchema, type Method, type Request, type Response, responseSchemas } from "./api.js";
 import { createCertificate } from "./certificate.js";
 import type { RegisteredNode } from "./changes.js";
+import { MIN_TRANSFER_BYTES_PER_MS, type TransferDeadline } from "./deadline.js";
 import { ChainlogError, ensure } from "./errors.js";
 import { exportPublicKey, type SigningKey } from "./keys.js";
 import { MAX_FEATURE_LEVEL, parseJson } from "./schemas.js";
 
 /** A node that sends nothing for this long is abandoned, so that the deadline leaves time for another. */
 const IDLE_TIMEOUT_MS = 3000;
-/** An upload looks idle once the kernel has buffered it, so the idle timeout grows by its duration at 32 kbit/s. */
-const MIN_UPLOAD_BYTES_PER_MS = 4;
 /** A message of 16 MiB in base64, with its JSON framing. */
 const MAX_RESPONSE_SIZE = 24 << 20;
 const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": String(MAX_FEATURE_LEVEL) };
@@ -26,13 +25,19 @@ export class ConnectionError extends ChainlogError {}
 const encodePem = (der: Buffer) =>
   `-----BEGIN CERTIFICATE-----\n${der.toString("base64")}\n-----END CERTIFICATE-----\n`;
 
-async function readBody(response: IncomingMessage): Promise<string> {
+type ChunkListener = TransferDeadline["recordChunk"];
+
+async function readBody(response: IncomingMessage, onChunk?: ChunkListener): Promise<string> {
   const chunks: Buffer[] = [];
   let size = 0;
+  let previousTime = performance.now();
   for await (const chunk of response as AsyncIterable<Buffer>) {
     size += chunk.length;
     ensure(size <= MAX_RESPONSE_SIZE, "unavailable", `the response exceeds ${MAX_RESPONSE_SIZE} bytes`);
     chunks.push(chunk);
+    const time = performance.now();
+    onChunk?.(chunk.length, time - previousTime);
+    previousTime = time;
   }
   return Buffer.concat(chunks).toString();
 }
@@ -70,9 +75,14 @@ export class Endpoint {
   }
 
   /** Throws the node's error, a ConnectionError, or `unavailable` if the request may have arrived. */
-  async callMethod<M extends Method>(method: M, request: Request, signal: AbortSignal): Promise<Response<M>> {
+  async callMethod<M extends Method>(
+    method: M,
+    request: Request,
+    signal: AbortSignal,
+    onChunk?: ChunkListener,
+  ): Promise<Response<M>> {
     const body = JSON.stringify(request, (_key, value: unknown) => (typeof value === "bigint" ? `${value}` : value));
-    const { status, text } = await this.postJson(`/chainlog.v1.${method}`, body, signal);
+    const { status, text } = await this.postJson(`/chainlog.v1.${method}`, body, signal, onChunk);
     if (status === 200) return parseJson(text, responseSchemas[method] as z.ZodType, "unavailable") as Response<M>;
     // A Connect error is JSON, and the answer for an unknown service is not.
     if (status === 404 && !text.startsWith("{")) {
@@ -87,10 +97,11 @@ export class Endpoint {
     this.agent.destroy();
   }
 
-  private async postJson(path: string, body: string, signal: AbortSignal) {
+  private async postJson(path: string, body: string, signal: AbortSignal, onChunk?: ChunkListener) {
     let FailureType = ConnectionError;
     try {
-      const timeout = IDLE_TIMEOUT_MS + Math.floor(body.length / MIN_UPLOAD_BYTES_PER_MS);
+      // An upload looks idle once the kernel has buffered it, so the idle timeout grows by its duration.
+      const timeout = IDLE_TIMEOUT_MS + Math.floor(body.length / MIN_TRANSFER_BYTES_PER_MS);
       const options = { method: "POST", headers: REQUEST_HEADERS, timeout };
       const request = createRequest(`https://${this.address}${path}`, { ...options, agent: this.agent, signal });
       request.on("timeout", () => request.destroy(new Error(`no response for ${timeout} ms`)));
@@ -104,7 +115,7 @@ export class Endpoint {
           }, reject);
         });
       });
-      return { status: response.statusCode, text: await readBody(response) };
+      return { status: response.statusCode, text: await readBody(response, onChunk) };
     } catch (error) {
       throw new FailureType("unavailable", `${this.address}: ${String(error)}`);
     }

@@ -2,15 +2,13 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
 import { createServer } from "node:https";
-import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
+import { type AddressInfo, createServer as createTcpServer } from "node:net";
 import { join } from "node:path";
-import { pipeline } from "node:stream/promises";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { createCertificate } from "../src/certificate.js";
 import { type AppendResult, type Client, isStub, type JudgedRecord, SigningKey } from "../src/index.js";
 import { ConnectionError, Endpoint } from "../src/transport.js";
-import { alterResponses, Cluster, getReceipt, SHARD, TIMEOUT_MS } from "./cluster.js";
+import { alterResponses, Cluster, getReceipt, SHARD, throttleLinks, TIMEOUT_MS } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
@@ -248,27 +246,7 @@ test("another writer's failed condition on the same stream does not refuse a tru
 });
 
 test("a large entry is saved over a link of 512 kbit/s, and an oversized one is refused", async (context) => {
-  const BYTES_PER_MS = 64;
-  async function* throttleChunks(chunks: AsyncIterable<Buffer>) {
-    for await (const chunk of chunks) yield await sleep(chunk.length / BYTES_PER_MS, chunk);
-  }
-  const proxyAddresses = new Map<string, string>();
-  for (const { address } of cluster.nodes) {
-    const { hostname, port } = new URL(`https://${address}`);
-    const proxy = createTcpServer((socket) => {
-      pipeline(socket, throttleChunks, connect(Number(port), hostname), socket).catch(() => undefined);
-    });
-    await once(proxy.listen(0, "127.0.0.1"), "listening");
-    context.after(() => proxy.close());
-    proxyAddresses.set(address, `127.0.0.1:${(proxy.address() as AddressInfo).port}`);
-  }
-  const createEndpoint = Endpoint.createAuthenticated.bind(Endpoint);
-  context.mock.method(
-    Endpoint,
-    "createAuthenticated",
-    (...[node, certificates, key]: Parameters<typeof createEndpoint>) =>
-      createEndpoint({ ...node, address: proxyAddresses.get(node.address) ?? "" }, certificates, key),
-  );
+  await throttleLinks(context, cluster, { uploadBytesPerMs: 64 });
   const writer = cluster.createClient().createWriter(SHARD, 28);
   const appendBytes = async (size: number) =>
     getOutcome(await writer.appendEvents([{ type: "scan", key: "large", payload: Buffer.alloc(size) }]));

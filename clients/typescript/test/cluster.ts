@@ -2,10 +2,13 @@ import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, symlink } from "node:fs/promises";
+import { type AddressInfo, connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { pipeline } from "node:stream/promises";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { Method, Request, Response } from "../src/api.js";
 import { type AppendResult, Client, type ClientOptions, loadTrust, SigningKey, type Trust } from "../src/index.js";
@@ -47,6 +50,44 @@ export function alterResponses(
     return response;
   }
   context.mock.method(Endpoint.prototype, "callMethod", callAndAlter);
+}
+
+/** Limits the rate of each authenticated connection that is opened to `cluster`, until the test ends. */
+export async function throttleLinks(
+  context: TestContext,
+  cluster: Cluster,
+  { uploadBytesPerMs = Infinity, downloadBytesPerMs = Infinity },
+): Promise<void> {
+  const SLICE_SIZE = 16 << 10;
+  const createThrottle = (bytesPerMs: number) =>
+    async function* (chunks: AsyncIterable<Buffer>) {
+      for await (const chunk of chunks) {
+        for (let offset = 0; offset < chunk.length; offset += SLICE_SIZE) {
+          const slice = chunk.subarray(offset, offset + SLICE_SIZE);
+          yield await sleep(slice.length / bytesPerMs, slice);
+        }
+      }
+    };
+  const proxyAddresses = new Map<string, string>();
+  for (const { address } of cluster.nodes) {
+    const { hostname, port } = new URL(`https://${address}`);
+    const proxy = createServer((socket) => {
+      const upstream = connect(Number(port), hostname);
+      pipeline(socket, createThrottle(uploadBytesPerMs), upstream, createThrottle(downloadBytesPerMs), socket).catch(
+        () => undefined,
+      );
+    });
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    context.after(() => proxy.close());
+    proxyAddresses.set(address, `127.0.0.1:${(proxy.address() as AddressInfo).port}`);
+  }
+  const createEndpoint = Endpoint.createAuthenticated.bind(Endpoint);
+  context.mock.method(
+    Endpoint,
+    "createAuthenticated",
+    (...[node, certificates, key]: Parameters<typeof createEndpoint>) =>
+      createEndpoint({ ...node, address: proxyAddresses.get(node.address) ?? "" }, certificates, key),
+  );
 }
 
 /** A `chainlog dev` cluster on free ports, built from this checkout. */
