@@ -16,7 +16,7 @@ func main() {
 	// The first signal cancels ctx. Restoring the default action lets a second one end the process.
 	context.AfterFunc(ctx, stop)
 	stderr := &logQueue{output: os.Stderr}
-	log.SetOutput(stderr) // It is that of slog.Default.
+	log.SetOutput(responseLogFilter{stderr}) // It is that of slog.Default.
 	exitCode := runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, stderr)
 	stderr.flushLines()
 	os.Exit(exitCode)

@@ -2,9 +2,12 @@ package objectstore
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -19,8 +22,12 @@ type errorDocumentTransport struct{ next http.RoundTripper }
 
 func (t errorDocumentTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.next.RoundTrip(request)
-	if err != nil || response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
-		return response, err
+	if err != nil {
+		return nil, omitQuotedBytes(err)
+	}
+	response.Body = responseBody{response.Body}
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
+		return response, nil
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
@@ -34,3 +41,25 @@ func (t errorDocumentTransport) RoundTrip(request *http.Request) (*http.Response
 	filtered.Body = io.NopCloser(bytes.NewReader(body))
 	return &filtered, nil
 }
+
+// omitQuotedBytes truncates the message of err, which may be nil, before its first quotation mark. That is how
+// net/http reports a malformed status line, header or trailer, which is a part of an object if the framing is broken.
+func omitQuotedBytes(err error) error {
+	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); err == nil || isCertificateError {
+		return err
+	}
+	if prefix, _, isQuoted := strings.Cut(err.Error(), `"`); isQuoted {
+		return errors.New(prefix + "(omitted)")
+	}
+	return err
+}
+
+// responseBody applies omitQuotedBytes to the errors of a body.
+type responseBody struct{ body io.ReadCloser }
+
+func (b responseBody) Read(buffer []byte) (int, error) {
+	count, err := b.body.Read(buffer)
+	return count, omitQuotedBytes(err)
+}
+
+func (b responseBody) Close() error { return omitQuotedBytes(b.body.Close()) }
