@@ -14,3 +14,13 @@
 It cannot forget a hash at an erasure either: a writer needs no `read` permission and need not be running, and a forgotten line would be appended again, which revives the erased event. `TestOutboxConfirmsNoGuessOfAnErasedPayload` is expected to fail.
 
 **Cost.** With `DropsRefusedPayloads`, `GetResult` no longer returns a refused event's key.
+
+**Other designs for the hash.** None removes the confirmation:
+
+| Design | Why it fails |
+|---|---|
+| An HMAC under a secret outside the file | The device needs the secret to match lines offline, so whoever has the device still confirms a guess. Losing the secret doubles every repeat. |
+| An HMAC under the signing key | The same, and an outbox must survive a change of key. |
+| A hash under the event's salt, which an erasure destroys | Only the shard would have the salt. Matching would need the network and `read`, and would fail for a line that a restore has lost. |
+| A short hash | It still confirms a guess among few candidates, and takes some new lines for repeats. |
+| No hash for a line with an `id` | Other content under that `id` would get the first line's receipt, and be lost. |
