@@ -8,12 +8,10 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
 | Moves | Seen twice: a client stalled for about 10 s after a cancelled move while one node was down. The likely cause, [doubled timeouts](decisions/writer-connections.md), is fixed; 20 simulated seeds of this case show no stall since. |
-| TypeScript | `readShard` has one deadline for a whole page, so it may never advance on a slow link. |
 | Relays | A relay that has applied a tombstone may pass on a chunk that it has just fetched from a replica that has not. That replica would send the same rows to the same reader, within `max_staleness`. |
 | Refills | Seen three times: over 600 kbit/s from each peer, an emptied node had completed no shard of 22 MB after 300 s and 44 MB. That may be only the [cost of asking several peers](bugs/catch-up-stayed-with-a-slow-source.md). |
 | Object store | Seen in two campaigns: a node logged "no valid copy of an evicted segment", once 28 and 51 s after the store had stopped serving wrong bytes, and once on an empty disk while erasures replaced objects. It cleared by itself. |
 | Object store | Seen once each: `archive_stalled` lasted 120 s while a second store was added, and `object_erasure_overdue` lasted 25 s after a store had healed, with a deadline of 20 s. |
-| Object store | Go's HTTP client quotes the bytes of a response whose framing is broken, so such a store could still put payloads into a log. |
 | Restores | Seen once: after all replicas had moved since the backup, the runbook for a lost object named a former node, and the segment was not uploaded. |
 | Recoveries | At feature level 1, an old damaged copy of the registry may bring back abandoned entries. |
 | Quarantine | Where the fork is evicted, timestamps order a tombstone and an event, so skewed clocks may leave an erased event. `compact` names the directory. |
