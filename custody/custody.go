@@ -11,7 +11,7 @@ import (
 // Name and Version identify the view's snapshots.
 const (
 	Name    = "custody"
-	Version = 7
+	Version = 8
 )
 
 // NewDefinition returns the view's definition.

@@ -8,17 +8,42 @@ import (
 )
 
 func TestDeclarationWithAFurtherEmptyMemberWithdrawsItsEvent(t *testing.T) {
-	for name, member := range map[string]string{"null": `,"disposition":null`, "list": `,"bizTransactionList":[]`} {
+	for name, test := range map[string]struct {
+		members        [2]string
+		expectedHolder string
+	}{
+		"null":          {[2]string{``, `,"disposition":null`}, "seller"},
+		"list":          {[2]string{``, `,"bizTransactionList":[ ]`}, "seller"},
+		"event ID":      {[2]string{``, `,"eventID":null`}, "seller"},
+		"null and list": {[2]string{`,"sourceList":null`, `,"sourceList":[]`}, "seller"},
+		"nested":        {[2]string{`,"readPoint":{"id":"urn:gate"}`, `,"readPoint":{"ext:lane":null,"id":"urn:gate","ext:tags":[]}`}, "seller"},
+		"false":         {[2]string{``, `,"ext:sealed":false`}, "buyer"},
+		"string":        {[2]string{``, `,"ext:note":""`}, "buyer"},
+		"element":       {[2]string{`,"ext:values":[1]`, `,"ext:values":[1,null]`}, "buyer"},
+	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTester(t)
-			c.appendEPCISAt(1, formatHandOver("box", "seller"))
-			c.appendEPCISAt(2, formatHandOver("box", "buyer"))
-			c.appendEPCISAt(2, formatHandOver("box", "buyer")+member+errorDeclaration)
-			var err error
-			if holder := c.getShipment("box").Holder; holder != "seller" {
-				err = fmt.Errorf("the holder is %q, expected seller", holder)
+			for eventIndex, eventMembers := range test.members {
+				c, receipt := newTester(t), func(party string) string { return formatReceipt(`"epcList":["a","b"]`, party) }
+				c.appendEPCISAt(1, receipt("seller"))
+				c.appendEPCISAt(2, receipt("buyer")+eventMembers)
+				c.appendEPCISAt(2, receipt("buyer")+test.members[1-eventIndex]+errorDeclaration)
+				c.requireHolder("a", test.expectedHolder)
+				c.requireHolder("b", test.expectedHolder)
 			}
-			testutil.ExpectFailure(t, `the holder is "buyer"`, err)
 		})
 	}
+}
+
+// A stored copy has only a hash of the elements that narrowing removed, and that hash covers their empty members.
+func TestDeclarationWithAFurtherEmptyMemberInAQuantityWithdrawsItsEvent(t *testing.T) {
+	const quantities = `"quantityList":[{"epcClass":"a","quantity":1%s},{"epcClass":"b","quantity":1}]`
+	c := newTester(t)
+	c.appendEPCISAt(1, formatHandOver("b", "seller"))
+	c.appendEPCISAt(2, formatReceipt(fmt.Sprintf(quantities, ""), "buyer"))
+	c.appendEPCISAt(2, formatReceipt(fmt.Sprintf(quantities, `,"uom":null`), "buyer")+errorDeclaration)
+	var err error
+	if holder := c.getShipment("b").Holder; holder != "seller" {
+		err = fmt.Errorf("the holder is %q, expected seller", holder)
+	}
+	testutil.ExpectFailure(t, `the holder is "buyer"`, err)
 }

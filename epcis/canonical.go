@@ -23,18 +23,25 @@ var (
 )
 
 // canonicalEncoder gives JSON values equal encodings if they differ only in the order of their members and
-// elements, and in the spelling of numbers, identifiers, vocabulary terms and sensor times.
+// elements, in empty members, and in the spelling of numbers, identifiers, vocabulary terms and sensor times.
 type canonicalEncoder struct {
 	buffer []byte
 	// linkDetails has what the encoding omits from the links of objects, places and parties.
 	linkDetails []string
+	// keepsEmptyMembers is for the hashes that logs hold, which must not change.
+	keepsEmptyMembers bool
+}
+
+// isOmitted reports whether a member with value counts as absent, as null and an empty list do in JSON-LD.
+func (e *canonicalEncoder) isOmitted(value gjson.Result) bool {
+	return !e.keepsEmptyMembers && (value.Type == gjson.Null || value.IsArray() && !hasElements(value))
 }
 
 // addMembers encodes the members of event for which isSelected returns true.
 func (e *canonicalEncoder) addMembers(event gjson.Result, isSelected func(name string, value gjson.Result) bool) {
 	offsets := make([]int, 0, 16)
 	for name, value := range event.ForEach {
-		if isSelected(name.Str, value) {
+		if isSelected(name.Str, value) && !e.isOmitted(value) {
 			offsets = append(offsets, len(e.buffer))
 			e.addValue(name.Str, name.Str, value, maxValueDepth)
 		}
@@ -56,6 +63,9 @@ func (e *canonicalEncoder) addValue(eventMember, name string, value gjson.Result
 		e.buffer = appendTexts(append(e.buffer, '('), name)
 		offsets := make([]int, 0, 8)
 		for elementName, element := range value.ForEach {
+			if value.IsObject() && e.isOmitted(element) {
+				continue
+			}
 			offsets = append(offsets, len(e.buffer))
 			e.addValue(eventMember, elementName.Str, element, depth-1)
 		}

@@ -153,7 +153,7 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 	case !lists.hasTransactionKeys:
 		lists.detailsHash = hashLinkDetails(event)
 	case !isNarrowed:
-		var encoder canonicalEncoder
+		encoder := canonicalEncoder{keepsEmptyMembers: true}
 		encoder.addValue("bizTransactionList", "", transactions, maxValueDepth)
 		lists.detailsHash = fmt.Sprintf("%x", computeDigest(encoder.buffer))
 	}

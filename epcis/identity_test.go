@@ -104,3 +104,10 @@ func TestGeneratedMembersAreStable(t *testing.T) {
 		t.Errorf("payload %s: expected the suffix %s", payload, expected)
 	}
 }
+
+func TestStoredHashOfTransactionsCoversEmptyMembers(t *testing.T) {
+	payload := mapEventMembers(t, `"type":"TransactionEvent","bizTransactionList":[{"bizTransaction":"urn:a","type":null},{"bizTransaction":"urn:b","ext:tags":[]}]`)[1].Payload
+	if expected := `"urn:chainlog:objectsHash":"0:e02d0010b9ac8de26af890ede639590e"}`; !strings.HasSuffix(string(payload), expected) {
+		t.Errorf("payload %s: expected the suffix %s", payload, expected)
+	}
+}
