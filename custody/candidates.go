@@ -115,7 +115,11 @@ func (r *Reader) searchUnindexedKeys(ctx context.Context, searchedKeys []map[str
 		for _, key := range keys {
 			searchedKeys[index][key] = true
 		}
-		return r.findKeysWithEvents(ctx, query, keys)
+		spellings, err := findStoredSpellings(ctx, r.Log, query, keys)
+		for index, spelling := range spellings {
+			spellings[index] = epcis.NormalizeIdentifier(spelling)
+		}
+		return spellings, err
 	})
 	return append(slices.Concat(found...), candidates...), err
 }
@@ -140,9 +144,9 @@ func (r *Reader) listIndexedKeys(ctx context.Context, query *Query) (indexedKeyS
 	}
 }
 
-// findKeysWithEvents returns those of keys that have an event under any spelling, up to query.MinPosition.
-func (r *Reader) findKeysWithEvents(ctx context.Context, query *Query, keys []string) (found []string, err error) {
-	shardID, err := r.Log.GetShardID(ctx, query.Shard)
+// findStoredSpellings returns the spellings of keys that have an event up to query.MinPosition.
+func findStoredSpellings(ctx context.Context, logClient *client.Client, query *Query, keys []string) (found []string, err error) {
+	shardID, err := logClient.GetShardID(ctx, query.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -151,24 +155,22 @@ func (r *Reader) findKeysWithEvents(ctx context.Context, query *Query, keys []st
 	group.SetLimit(maxConcurrentSearches)
 	for part := range slices.Chunk(keys, proof.MaxSelectorKeys) {
 		group.Go(func() error {
-			unlisted, err := r.Log.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
+			unlisted, err := logClient.FindUnlistedSpellings(ctx, query.Shard, part, client.Query{To: query.MinPosition})
 			if err != nil {
 				return err
 			}
 			mutex.Lock()
-			for _, spelling := range unlisted {
-				found = append(found, epcis.NormalizeIdentifier(spelling))
-			}
+			found = append(found, unlisted...)
 			mutex.Unlock()
 			var spellings [][]byte
 			keysByHash := map[entry.KeyHash]string{}
 			for _, key := range part {
 				for _, spelling := range epcis.ListSpellings(key) {
-					spellings, keysByHash[entry.HashKey(shardID, []byte(spelling))] = append(spellings, []byte(spelling)), key
+					spellings, keysByHash[entry.HashKey(shardID, []byte(spelling))] = append(spellings, []byte(spelling)), spelling
 				}
 			}
 			for searched := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
-				for record, err := range r.Log.FindRecords(ctx, query.Shard, client.Query{Keys: searched, To: query.MinPosition}) {
+				for record, err := range logClient.FindRecords(ctx, query.Shard, client.Query{Keys: searched, To: query.MinPosition}) {
 					if err != nil {
 						return err
 					}

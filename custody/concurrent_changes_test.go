@@ -75,6 +75,11 @@ func TestHoldingsCoverReusedKeysThatChangeDuringTheCall(t *testing.T) {
 }
 
 func TestChildKeysKeepAParentThatExpiresDuringTheRefresh(t *testing.T) {
+	t.Run("key", func(t *testing.T) { checkChildKeysDuringAnExpiry(t, false, "[pallet]") })
+	t.Run("hashed key", func(t *testing.T) { checkChildKeysDuringAnExpiry(t, true, "[container pallet]") })
+}
+
+func checkChildKeysDuringAnExpiry(t *testing.T, isHashed bool, expectedKeys string) {
 	source := &countingSource{Source: memorysource.NewShard(logtest.NewLog(t))}
 	source.Log.AdvanceClock(2 * day)
 	source.Log.AppendCheckpoint()
@@ -99,9 +104,13 @@ func TestChildKeysKeepAParentThatExpiresDuringTheRefresh(t *testing.T) {
 	testutil.Must(refreshHistory(t.Context(), v, viewtest.Shard, position))
 	source.onSearch, position = expireRows, source.Log.Admin.AppendEvent("scanned", "unrelated", `{}`)
 	source.Publish()
-	stored, _, _, err := ReadStoredRows(t.Context(), v, viewtest.Shard, []string{"container"}, ReadOptions{MinPosition: position, IsExactPosition: true, ListsChildren: true}, 1)
-	if testutil.RequireNoError(t, err); fmt.Sprintf("%s", stored.Rows[0].ChildKeys) != "[pallet]" {
-		t.Errorf("ChildKeys = %s, expected pallet", stored.Rows[0].ChildKeys)
+	key := "container"
+	if isHashed {
+		key = formatHashedKey(source.Log.ID, key)
+	}
+	stored, _, _, err := ReadStoredRows(t.Context(), v, viewtest.Shard, []string{key}, ReadOptions{MinPosition: position, IsExactPosition: true, ListsChildren: true}, 1)
+	if testutil.RequireNoError(t, err); fmt.Sprintf("%s", stored.Rows[0].ChildKeys) != expectedKeys {
+		t.Errorf("ChildKeys = %s, expected %s", stored.Rows[0].ChildKeys, expectedKeys)
 	}
 }
 

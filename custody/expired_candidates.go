@@ -114,7 +114,7 @@ func (t *joinTraversal) runStep(reader *view.Reader) (hasMore bool) {
 func (t *joinTraversal) visitKey(key string) {
 	if _, isVisited := t.visitedKeys[key]; !isVisited && key != "" {
 		t.visitedKeys[key] = t.join.shipments[t.join.hashKey(key)] != nil
-		t.addListed(parentPrefix + key)
+		t.addListed(formatParentTerm(key))
 	}
 }
 

@@ -141,7 +141,7 @@ func (h *historyIndex) recordErasure(keyHash entry.KeyHash) string {
 // markRelatives marks the aliases and children of key, whose refresh reads it again, and its parents
 // in the index, which may have lost their last child.
 func (h *historyIndex) markRelatives(key string, facts rules.FactList) {
-	for _, keyHash := range h.index.appendListed(h.index.appendListed(nil, nil, aliasPrefix+key), h, parentPrefix+key) {
+	for _, keyHash := range h.index.appendListed(h.index.appendListed(nil, nil, formatAliasTerm(key)), h, formatParentTerm(key)) {
 		h.markDirty(keyHash)
 	}
 	for f := range facts.VisitFacts {
@@ -182,7 +182,7 @@ func (s *completeShipment) visitTerms(visit func(term []byte, keyHash entry.KeyH
 	for f := range s.facts.VisitFacts {
 		switch {
 		case f.StartsLink():
-			visit(slices.Concat([]byte(parentPrefix), f.GetValue()), s.keyHashes[0])
+			visit([]byte(formatParentTerm(f.GetValue())), s.keyHashes[0])
 		case f.GetKind() == rules.HandOver:
 			visit(slices.Concat([]byte(holderPrefix), f.GetValue()), s.keyHashes[0])
 		case f.GetKind() == rules.EvictedHolders:
@@ -196,5 +196,5 @@ func (s *completeShipment) visitTerms(visit func(term []byte, keyHash entry.KeyH
 // isNeeded reports whether shipment has a row in memory or a child.
 func (h *historyIndex) isNeeded(rows *shardRows, shipment *completeShipment) bool {
 	return len(rows.reader.GetByKeyHash(rows.shard, shipment.keyHashes[0]).Key) != 0 ||
-		len(listAliases(rows.reader, rows.shard, shipment.key)) != 0 || len(h.index.appendListed(nil, h, parentPrefix+shipment.key)) != 0
+		len(listAliases(rows.reader, rows.shard, shipment.key)) != 0 || len(h.index.appendListed(nil, h, formatParentTerm(shipment.key))) != 0
 }

@@ -341,7 +341,7 @@ func (s *holdingsScan) appendChildren(stack []entry.KeyHash, key string, expande
 	if expandedParents[key] {
 		return stack
 	}
-	extended := s.index.appendListed(stack, s.history, parentPrefix+key)
+	extended := s.index.appendListed(stack, s.history, formatParentTerm(key))
 	if len(extended) != len(stack) {
 		expandedParents[key] = true
 	}

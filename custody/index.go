@@ -15,10 +15,11 @@ import (
 // The prefixes of the index's kinds of term.
 const (
 	holderPrefix = "h"
+	// The term of a parent is the result of formatParentTerm.
 	parentPrefix = "c"
 	// A former holder can be the holder once the row is merged with another shard's or spelling's.
 	formerHolderPrefix = "f"
-	// An alias is a row whose key is not normalized. Its term is the normalized key.
+	// An alias is a row whose key is not normalized. Its term is formatAliasTerm of the normalized key.
 	aliasPrefix = "a"
 	// The term of an evicted hand-over is the result of computeHolderBucket.
 	evictedHolderPrefix = "b"
@@ -84,10 +85,10 @@ func (i *index) notifyUnlinked(key string) {
 
 // hasRelatives reports whether key is an alias, or has a child or an alias.
 func (i *index) hasRelatives(key string) bool {
-	return key != epcis.NormalizeIdentifier(key) || len(i.appendListed(i.appendListed(nil, nil, aliasPrefix+key), i.history.Load(), parentPrefix+key)) != 0
+	return key != epcis.NormalizeIdentifier(key) || len(i.appendListed(i.appendListed(nil, nil, formatAliasTerm(key)), i.history.Load(), formatParentTerm(key))) != 0
 }
 
-// termList holds the terms of one state.
+// termList holds the terms of one state. Those of parents are not hashed yet, since few of them change.
 type termList struct {
 	terms  [][]byte
 	buffer []byte
@@ -141,10 +142,10 @@ func (i *index) updateAlias(change view.Change, normalizedKey string, hasKey boo
 	switch {
 	case normalizedKey == string(change.Key):
 	case hasKey:
-		i.AddKey([]byte(aliasPrefix+normalizedKey), change.KeyHash)
+		i.AddKey([]byte(formatAliasTerm(normalizedKey)), change.KeyHash)
 		i.aliasCount++
 	default:
-		i.RemoveKey([]byte(aliasPrefix+normalizedKey), change.KeyHash)
+		i.RemoveKey([]byte(formatAliasTerm(normalizedKey)), change.KeyHash)
 		i.aliasCount--
 	}
 }
@@ -222,16 +223,24 @@ func (i *index) updateTerms(keyHash entry.KeyHash, oldState, newState *rules.Sta
 	i.newTerms.loadTerms(newState)
 	for termIndex, term := range i.oldTerms.terms {
 		if !i.newTerms.hasTerm(term, termIndex) {
-			i.RemoveKey(term, keyHash)
+			i.RemoveKey(convertTerm(term), keyHash)
 		}
 	}
 	for termIndex, term := range i.newTerms.terms {
 		if !i.oldTerms.hasTerm(term, termIndex) {
-			i.AddKey(term, keyHash)
+			i.AddKey(convertTerm(term), keyHash)
 			addsParent = addsParent || term[0] == parentPrefix[0]
 		}
 	}
 	return addsParent
+}
+
+// convertTerm returns the index's form of a term in a termList.
+func convertTerm(term []byte) []byte {
+	if term[0] == parentPrefix[0] {
+		return []byte(formatParentTerm(term[len(parentPrefix):]))
+	}
+	return term
 }
 
 // addsWithdrawnParent reports whether newFacts link to a parent that oldFacts name only in a withdrawal, which has the same term.

@@ -176,7 +176,7 @@ func visitJoinTerms(shipment *completeShipment, visit func(term []byte, keyHash 
 	shipment.visitTerms(visit)
 	for f := range shipment.facts.ListFacts(rules.Withdrawal) {
 		if visit([]byte(withdrawalTerm), shipment.keyHashes[0]); len(f.GetValue()) != 0 {
-			visit(slices.Concat([]byte(parentPrefix), f.GetValue()), shipment.keyHashes[0])
+			visit([]byte(formatParentTerm(f.GetValue())), shipment.keyHashes[0])
 		}
 	}
 }
@@ -194,8 +194,8 @@ func (j *joinIndex) detachMembers() {
 // isNeeded reports whether a normalized key has a row or a child in any of the frozen shards.
 func (j *joinIndex) isNeeded(reader *view.Reader, key string) bool {
 	return slices.ContainsFunc(j.members, func(m *joinMember) bool {
-		return len(reader.Get(m.shard, []byte(key)).Key) != 0 || hasTerm(&m.index.TermIndex, aliasPrefix+key) || hasTerm(&m.index.TermIndex, parentPrefix+key)
-	}) || hasTerm(&j.terms, parentPrefix+key)
+		return len(reader.Get(m.shard, []byte(key)).Key) != 0 || hasTerm(&m.index.TermIndex, formatAliasTerm(key)) || hasTerm(&m.index.TermIndex, formatParentTerm(key))
+	}) || hasTerm(&j.terms, formatParentTerm(key))
 }
 
 func hasTerm(terms *view.TermIndex, term string) bool {

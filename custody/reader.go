@@ -24,9 +24,10 @@ const (
 
 // Reader computes every custody answer that involves more than one row: those of this package's functions, of the
 // view's API and of the commands. It merges shards in the caller's process, so no record moves to another country's servers.
+// Those receive only the hash of a key that the caller did not give and that their country's log does not name.
 type Reader struct {
 	Source Source
-	// Log is nil only for a log in memory, which has no predecessor.
+	// Log is nil only for a log in memory, which has no predecessor and one country.
 	Log *client.Client
 	// Timeout bounds the repetitions that RequiresCurrentRows causes.
 	Timeout time.Duration
@@ -221,6 +222,7 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 	if err := epcis.CheckQueryKey(key); err != nil {
 		return nil, err
 	}
+	defer r.useCountrySource(key)()
 	merger, err := r.loadAncestry(ctx, key)
 	if err != nil {
 		return nil, err
@@ -258,6 +260,7 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 	if err := epcis.CheckQueryKey(party); err != nil {
 		return Holdings{}, err
 	}
+	defer r.useCountrySource()()
 	r.unpinPositions()
 	if len(r.Queries) == 1 {
 		if holdings, hasLaterPage, err := r.listShardKeys(ctx, &r.Queries[0], PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount}); !hasLaterPage {

@@ -24,7 +24,7 @@ func listAliases(reader *view.Reader, shard entry.ShardName, key string) []strin
 }
 
 func listIndexedAliases(reader *view.Reader, shard entry.ShardName, keyIndex *index, key string) (aliases []string) {
-	for hash := range keyIndex.ListKeyHashes(aliasPrefix + key) {
+	for hash := range keyIndex.ListKeyHashes(formatAliasTerm(key)) {
 		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))
 	}
 	slices.Sort(aliases)

@@ -120,6 +120,7 @@ func removeLastPayload(encoded []byte) []byte {
 // rowSet holds copies of one shard's rows at one position.
 type rowSet struct {
 	shard    entry.ShardName
+	shardID  entry.Hash
 	options  ReadOptions
 	position uint64
 	// spellings maps each added key to the keys of rows and childKeys that are its shipment's.
@@ -173,6 +174,7 @@ func (s *rowSet) readStates(ctx context.Context, v *view.View, read func(*view.R
 		s.spellings, s.rows, s.childKeys = map[string][]string{}, map[string]view.Row{}, map[string][][]byte{}
 		s.uncheckedKeys, s.historySpellings, s.expiredSpellings = nil, nil, map[string]bool{}
 		s.searchedKeys, s.keylessHoldLinks, s.stubLinks, s.cacheMisses = nil, nil, nil, map[string]*cacheMiss{}
+		s.shardID = reader.GetShardID(s.shard)
 		return read(reader)
 	})
 	if err != nil {
@@ -202,8 +204,13 @@ func (s *rowSet) addUnlinkedChildren(ctx context.Context, v *view.View, keys []s
 		}
 		for child, row := range merger.Shipments {
 			for f := range row.Facts.VisitFacts {
-				if children, isAdded := s.childKeys[string(f.GetValue())]; isAdded && f.StartsLink() {
-					s.childKeys[string(f.GetValue())], s.isFromHistory = append(children, []byte(child)), true
+				if !f.StartsLink() {
+					continue
+				}
+				for _, parent := range []string{string(f.GetValue()), formatHashedKey(s.shardID, string(f.GetValue()))} {
+					if children, isAdded := s.childKeys[parent]; isAdded {
+						s.childKeys[parent], s.isFromHistory = append(children, []byte(child)), true
+					}
 				}
 			}
 		}
@@ -356,11 +363,12 @@ func (s *rowSet) addKey(reader *view.Reader, key string) {
 		rows := &shardRows{reader: reader, shard: s.shard, history: history}
 		s.childKeys[normalized] = nil
 		// An erasure gives a row no parent that the index lacks, unless the row has evicted links and so is a candidate.
-		for _, keyHash := range reader.GetKeyIndex(s.shard).(*index).appendListed(nil, history, parentPrefix+normalized) {
+		for _, keyHash := range reader.GetKeyIndex(s.shard).(*index).appendListed(nil, history, formatParentTerm(normalized)) {
 			child, _ := rows.getByKeyHash(keyHash)
 			s.childKeys[normalized] = append(s.childKeys[normalized], []byte(child))
 		}
 	}
+	s.addHashedKeyMatches(reader, history, key)
 }
 
 func (s *rowSet) addRow(reader *view.Reader, spelling string) {

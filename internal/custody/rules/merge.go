@@ -174,6 +174,17 @@ func decodeStoredRow(shard entry.ShardName, row StoredRow) (State, error) {
 	return decoded, nil
 }
 
+// ListParents returns the past and present parents in row. It returns none if the state does not decode, which AddRows reports.
+func ListParents(row StoredRow) (parents []string) {
+	decoded, _ := decodeStoredRow("", row)
+	for f := range decoded.Facts.VisitFacts {
+		if f.StartsLink() {
+			parents = append(parents, string(f.GetValue()))
+		}
+	}
+	return parents
+}
+
 func (m *Merger) getOrCreateRow(key string) *MergedRow {
 	if m.Shipments == nil {
 		m.Shipments = map[string]*MergedRow{}
