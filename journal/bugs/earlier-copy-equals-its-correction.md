@@ -17,3 +17,7 @@ while a view's caches and the check for holds assume that it changes neither. Th
 
 **Tried: an unknown holder for every such withdrawn copy**, so that a correction that was delivered once gives no wrong holder. `applyLooseMatches` made each an uncertain hand-over, which changes no row.
 `TestStoredCorrectionInAnyShardMakesTheHolderUnknown` then failed: a plain event and its declaration, the usual case, have the same row, and lost their right holder. A withdrawn fact has also lost its kind, so a withdrawn packing would hide a holder too. It was undone.
+
+**Reviewed, and not built: reading the first payload at query time, for an ambiguous row only.** The ambiguous rows are not few. A correction that was delivered once leaves the row of a plain event and its declaration, as the attempt above showed.
+So every withdrawn copy of that release would need its entry, often from the object store, in `get`, in the scan and both indexes of `holdings`, and in the check for holds. And the erasure of the first key would then withdraw that correction again,
+which changes another shipment's holder or container without any check. The design trades a stable error for one that an erasure brings back.
