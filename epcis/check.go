@@ -36,7 +36,15 @@ func compileMisplacedPattern(names string) *regexp.Regexp {
 	return regexp.MustCompile(fmt.Sprintf(`^(?i:https?):[^?#]*(?:/(?:%s)/[^/?#]+(?:/(?:\d+|cpv|lot|ser)/[^/?#]+)*/(?:01|gtin|8006|itip|414|gln|8010|cpid)/\d{4}|\?(?:[^#]*[&;])?(?:%[1]s)=[^&;#])`, names))
 }
 
-// CheckKey fails if NormalizeKey would drop a qualifier that is out of place and more specific than any that it keeps, and so merge distinct objects.
+// unsupportedQualifierPattern matches a Digital Link with a product variant or a service relation instance, which no canonical key has.
+var unsupportedQualifierPattern = regexp.MustCompile(fmt.Sprintf(`^[^?#]*/(?:(?:01|gtin|8006|itip)/%s|(?:8017|8018|gsrnp?)/%s)`, formatQualifierPattern("22|cpv"), formatQualifierPattern("8019|srin")))
+
+// formatQualifierPattern matches the value of a GS1 key, and then one of names as a qualifier in the path or the query.
+func formatQualifierPattern(names string) string {
+	return fmt.Sprintf(`\d+(?:/[^/?#]+/[^/?#]+)*(?:/(?:%s)/[^/?#]|/?\?(?:[^#]*[&;])?(?:%[1]s)=[^&;#])`, names)
+}
+
+// CheckKey fails if NormalizeKey would drop a qualifier that is more specific than any that it keeps, and so merge distinct objects.
 func CheckKey(key []byte) error {
 	canonical := NormalizeKey(key)
 	if bytes.Equal(canonical, key) {
@@ -49,6 +57,9 @@ func CheckKey(key []byte) error {
 		} else if misplacedQualifierPatterns[qualifier].Match(key) {
 			return fmt.Errorf("the Digital Link %.200q has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL", key)
 		}
+	}
+	if len(segments) == 2 && unsupportedQualifierPattern.Match(key) {
+		return fmt.Errorf("the Digital Link %.200q has only the qualifier 22 or 8019, which a key cannot have; expected none, a lot or a serial number, or a key that is no Digital Link", key)
 	}
 	return nil
 }

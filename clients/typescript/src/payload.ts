@@ -26,6 +26,10 @@ const QUALIFIER_NAMES = new Map([
   ],
   ["8010", [["8011", "cpsn"]]],
 ]);
+/** Matches a Digital Link with a product variant or a service relation instance, which no canonical key has. */
+const UNSUPPORTED_QUALIFIER_PATTERN = new RegExp(
+  `^[^?#]*/(?:(?:01|gtin|8006|itip)/${formatQualifierPattern("22|cpv")}|(?:8017|8018|gsrnp?)/${formatQualifierPattern("8019|srin")})`,
+);
 const PREFIXED_TYPE_PATTERN = /^(?:epcis:|https:\/\/ref\.gs1\.org\/epcis\/)(?:Aggregation|Association)Event$/;
 const CHILD_LIST_PATTERN = /^(?:child_?(?:epc|quantit)|(?:input|output)?quantityList$)/i;
 /** Excludes the Unix epoch in any time zone, and all earlier default times. */
@@ -82,6 +86,11 @@ function findSpellingProblem(members: Members, ...names: string[]): string | und
   return undefined;
 }
 
+/** Matches the value of a GS1 key, and then one of names as a qualifier in the path or the query. */
+function formatQualifierPattern(names: string): string {
+  return String.raw`\d+(?:/[^/?#]+/[^/?#]+)*(?:/(?:${names})/[^/?#]|/?\?(?:[^#]*[&;])?(?:${names})=[^&;#])`;
+}
+
 function hasMisplacedQualifier(link: string, names: string): boolean {
   const beforeKey = String.raw`/(?:${names})/[^/?#]+(?:/(?:\d+|cpv|lot|ser)/[^/?#]+)*/(?:01|gtin|8006|itip|414|gln|8010|cpid)/\d{4}`;
   const inQuery = String.raw`\?(?:[^#]*[&;])?(?:${names})=[^&;#]`;
@@ -97,8 +106,11 @@ export function findKeyProblem(key: string): string | undefined {
   const decidingNames = QUALIFIER_NAMES.get(primary)?.find(
     (names) => names[0] === keptQualifier || hasMisplacedQualifier(key, names.join("|")),
   );
-  if (decidingNames === undefined || decidingNames[0] === keptQualifier) return undefined;
-  return `the Digital Link ${JSON.stringify(key)} has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL`;
+  if (decidingNames !== undefined && decidingNames[0] !== keptQualifier) {
+    return `the Digital Link ${JSON.stringify(key)} has a qualifier before its key or in its query; expected it after the key, as in /01/GTIN/21/SERIAL`;
+  }
+  if (keptQualifier !== undefined || !UNSUPPORTED_QUALIFIER_PATTERN.test(key)) return undefined;
+  return `the Digital Link ${JSON.stringify(key)} has only the qualifier 22 or 8019, which a key cannot have; expected none, a lot or a serial number, or a key that is no Digital Link`;
 }
 
 function findIdentifierProblem(name: string, value: unknown): string | undefined {
