@@ -82,5 +82,10 @@ func DecodeHolds(encoded []byte, key string) (holds []Hold) {
 	return holds
 }
 
-// ConvertTime returns a time in UTC.
-func ConvertTime(unixMicroseconds int64) time.Time { return time.UnixMicro(unixMicroseconds).UTC() }
+// minTime is the earliest time that RFC 3339 has in UTC. An eventTime with an offset can precede it.
+var minTime = time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+
+// ConvertTime returns a time in UTC, from minTime on.
+func ConvertTime(unixMicroseconds int64) time.Time {
+	return time.UnixMicro(max(unixMicroseconds, minTime)).UTC()
+}
