@@ -1,11 +1,6 @@
 package custody
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-)
+import "testing"
 
 func TestDeclarationWithAFurtherEmptyMemberWithdrawsItsEvent(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -32,18 +27,4 @@ func TestDeclarationWithAFurtherEmptyMemberWithdrawsItsEvent(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A stored copy has only a hash of the elements that narrowing removed, and that hash covers their empty members.
-func TestDeclarationWithAFurtherEmptyMemberInAQuantityWithdrawsItsEvent(t *testing.T) {
-	const quantities = `"quantityList":[{"epcClass":"a","quantity":1%s},{"epcClass":"b","quantity":1}]`
-	c := newTester(t)
-	c.appendEPCISAt(1, formatHandOver("b", "seller"))
-	c.appendEPCISAt(2, formatReceipt(fmt.Sprintf(quantities, ""), "buyer"))
-	c.appendEPCISAt(2, formatReceipt(fmt.Sprintf(quantities, `,"uom":null`), "buyer")+errorDeclaration)
-	var err error
-	if holder := c.getShipment("b").Holder; holder != "seller" {
-		err = fmt.Errorf("the holder is %q, expected seller", holder)
-	}
-	testutil.ExpectFailure(t, `the holder is "buyer"`, err)
 }

@@ -94,6 +94,9 @@ func (e *canonicalEncoder) normalizeString(eventMember, name, text string) (norm
 	switch eventMember + "." + name {
 	case "parentID.parentID", "readPoint.id", "bizLocation.id", "sourceList.source", "destinationList.destination":
 		if normalized, detail = splitLink(text); detail != "" {
+			_, detail = splitLink(removeLinkStem(text, normalized))
+		}
+		if detail != "" {
 			e.linkDetails = append(e.linkDetails, eventMember+detail)
 		}
 		return normalized, ""
@@ -121,6 +124,23 @@ func splitLink(text string) (identifier, detail string) {
 		return identifier, ""
 	}
 	return identifier, "/" + path + "?" + link.RawQuery + "#" + link.Fragment
+}
+
+// removeLinkStem returns link on id.gs1.org, without the path before its GS1 key. identifier is its normalized form.
+func removeLinkStem(link, identifier string) string {
+	primary, _, _ := strings.Cut(identifier[len(digitalLinkPrefix):], "/")
+	_, path, _ := strings.Cut(link, "://")
+	for hasSlash := true; hasSlash; {
+		_, path, hasSlash = strings.Cut(path, "/")
+		if name, _, _ := strings.Cut(path, "/"); name == primary || shortNames[name] == primary {
+			// An earlier segment can have that name too. The link then stays as it is, which bounds the work.
+			if NormalizeIdentifier(digitalLinkPrefix+path) == identifier {
+				return digitalLinkPrefix + path
+			}
+			break
+		}
+	}
+	return link
 }
 
 // getLargeDigits returns the significant digits of a number from 2^53 on, where distinct integers share a float64.

@@ -73,7 +73,10 @@ func computeIdentity(event gjson.Result, eventID string, facts *Facts, parties [
 	}()
 	buffer := binary.BigEndian.AppendUint64(pooled[:0], uint64(facts.Time.UnixNano()))
 	buffer = codec.AppendBool(append(buffer, byte(facts.Packing)), facts.UnpacksAll)
-	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(buffer, facts.IsByQuantity), math.Float64bits(facts.Quantity.Amount))
+	for _, flag := range [...]bool{facts.IsAssociation, facts.IsByQuantity, facts.Quantity.HasAmount, facts.Quantity.IsObservation} {
+		buffer = codec.AppendBool(buffer, flag)
+	}
+	buffer = binary.BigEndian.AppendUint64(buffer, math.Float64bits(facts.Quantity.Amount))
 	buffer = appendTexts(buffer, eventID, facts.Container, facts.Quantity.Unit)
 	if eventID != "" {
 		identity.Exact = computeDigest(appendTexts(buffer, facts.Holder))

@@ -12,7 +12,4 @@
 
 **Cost.** Rows store the identity's digests, so the custody view is version 8, and attesters replay each shard. Two deliveries that differ only by such a member are now one event.
 
-**Still open** within an element of a quantity list, such as `"uom":null`, and within a business transaction that is one of the event's keys (`TestDeclarationWithAFurtherEmptyMemberInAQuantityWithdrawsItsEvent`).
-No fix is possible for stored copies. Under one key, a copy has only a hash of the other elements, and that hash covers their empty members. A declaration that differs by `"uom":null` in another element and one of an event with another quantity there
-both differ from the copy only in that hash. The first must withdraw it, and the second must not. Omitting those members from the hash of new copies would make the exact declaration of a stored event miss it, and its repeated import count again.
-A further stored hash could serve events that are appended from now on; that format is not built.
+**Still open** [within the elements of some lists](stored-hashes-cover-spellings.md).

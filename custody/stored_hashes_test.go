@@ -1,0 +1,80 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+)
+
+// findHolderAfterDeclaration returns the holder of b after a hand-over to buyer with eventMembers, and a declaration with declarationMembers.
+func findHolderAfterDeclaration(t *testing.T, eventMembers, declarationMembers string) string {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatHandOver("b", "seller"))
+	c.appendEPCISAt(2, formatReceipt(eventMembers, "buyer"))
+	c.appendEPCISAt(2, formatReceipt(declarationMembers, "buyer")+errorDeclaration)
+	return c.getShipment("b").Holder
+}
+
+func formatTwoQuantities(firstElement string) string {
+	return `"quantityList":[` + firstElement + `,{"epcClass":"b","quantity":1}]`
+}
+
+// A narrowed copy has only a hash of the other elements, and that hash covers their spelling.
+func TestDeclarationThatRespellsAQuantityWithdrawsItsEvent(t *testing.T) {
+	for name, element := range map[string]string{"null": `{"epcClass":"a","quantity":1,"uom":null}`, "string": `{"epcClass":"a","quantity":"1"}`} {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			if holder := findHolderAfterDeclaration(t, formatTwoQuantities(`{"epcClass":"a","quantity":1}`), formatTwoQuantities(element)); holder != "seller" {
+				err = fmt.Errorf("the holder is %q, expected seller", holder)
+			}
+			testutil.ExpectFailure(t, `the holder is "buyer"`, err)
+		})
+	}
+}
+
+func TestExactDeclarationWithdrawsAStoredCopyWithARespelledQuantity(t *testing.T) {
+	c := newTester(t)
+	c.appendEPCISAt(1, formatHandOver("b", "seller"))
+	// This is the copy that 5366c9d2 stores.
+	c.Append("b", "receiving", `{"eventTime":"2025-01-02T00:00:00Z",`+formatReceipt(`"quantityList":[{"epcClass":"b","quantity":1}],"urn:chainlog:objectsHash":"d093ab2552cd1a3c:"}`, "buyer"))
+	c.requireHolder("b", "buyer")
+	c.appendEPCISAt(2, formatReceipt(formatTwoQuantities(`{"epcClass":"a","quantity":"1","uom":null}`), "buyer")+errorDeclaration)
+	c.requireHolder("b", "seller")
+}
+
+// countLotHolds returns the holds of lot after half of it is unpacked from a held container, once with each of deliveries.
+func countLotHolds(t *testing.T, deliveries ...string) int {
+	c := newTester(t)
+	c.Append(serialLink, "customs_hold", `{}`)
+	c.appendEPCISAt(1, formatQuantityPacking("ADD", serialLink, `,"quantity":10`))
+	for _, members := range deliveries {
+		c.appendEPCISAt(2, members)
+	}
+	return len(c.getShipment(lot).Holds)
+}
+
+func TestRepeatWithAPathBeforeTheKeyOfItsParentCountsOnce(t *testing.T) {
+	for parent, expectedHoldCount := range map[string]int{
+		"https://example.com/dl/v1/01/04012345123456/21/7":   1,
+		"https://example.com/dl/gtin/4012345123456/ser/7":    1,
+		"https://example.com/dl/01/04012345123456/10/A/21/7": 0,
+		"https://example.com/dl/01/04012345123456/21/7?17=1": 0,
+	} {
+		const half = `,"quantity":5`
+		if holdCount := countLotHolds(t, formatQuantityPacking("DELETE", serialLink, half), formatQuantityPacking("DELETE", parent, half)); holdCount != expectedHoldCount {
+			t.Errorf("with the parent %s, the lot has %d holds, expected %d", parent, holdCount, expectedHoldCount)
+		}
+	}
+}
+
+func TestRepeatWithAPathBeforeTheKeyOfAChildCountsOnce(t *testing.T) {
+	formatUnpacking := func(stem string) string {
+		return formatQuantityPacking("DELETE", serialLink, `,"quantity":5`) + `,"childEPCs":["` + stem + `/01/04012345123456/21/8"]`
+	}
+	var err error
+	if holdCount := countLotHolds(t, formatUnpacking("https://example.com"), formatUnpacking("https://example.com/dl")); holdCount != 1 {
+		err = fmt.Errorf("the lot has %d holds, expected 1", holdCount)
+	}
+	testutil.ExpectFailure(t, "the lot has 0 holds", err)
+}
