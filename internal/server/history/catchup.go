@@ -53,7 +53,7 @@ type CatchUp struct {
 	MinCompletePeers int
 	// FetchSignedHeads, if not nil, returns heads that a majority has signed. Unless there is none, Run starts only from a
 	// checkpoint that one of them includes, because only the leader has stated Target.
-	FetchSignedHeads func(context.Context) []proof.Head
+	FetchSignedHeads func(context.Context) ([]proof.Head, error)
 	// Lookahead may be nil. Passing that of a failed Run saves its work.
 	Lookahead *Lookahead
 	// CheckSkipped, if not nil, can refuse the records that Run verifies and does not pass to StoreBatch.
@@ -147,7 +147,10 @@ func (c CatchUp) skipRecords(ctx context.Context, current *verifier.Verifier) (*
 	}
 	var signedHeads []proof.Head
 	if c.FetchSignedHeads != nil {
-		signedHeads = c.FetchSignedHeads(ctx)
+		var err error
+		if signedHeads, err = c.FetchSignedHeads(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var failures []error
 	for _, peer := range c.Peers {

@@ -288,7 +288,7 @@ func TestCatchUpRefusesAnInventedCheckpoint(t *testing.T) {
 		leader := evictedPeer{testPeer{logtest.Copy{Log: invented}, invented.GetVerdict(checkpoint).State}, checkpoint - 1}
 		catchUp := CatchUp{Target: invented.GetHead(), MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
 		catchUp.Peers = []Peer{inventingPeer{leader, logtest.Copy{Log: log.Log}}}
-		catchUp.FetchSignedHeads = func(context.Context) []proof.Head { return []proof.Head{log.GetHead()} }
+		catchUp.FetchSignedHeads = func(context.Context) ([]proof.Head, error) { return []proof.Head{log.GetHead()}, nil }
 		if state, _, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err == nil {
 			t.Errorf("after a fork at position %d the replica took %d grants without their records or a signed head", forkPosition, len(state.ListGrants()))
 		}
@@ -303,12 +303,21 @@ func TestCatchUpRefusesAnInventedCheckpointOfItsOnlyPeer(t *testing.T) {
 	checkpoint := invented.AppendCheckpoint()
 	leader := evictedPeer{testPeer{logtest.Copy{Log: invented}, invented.GetVerdict(checkpoint).State}, checkpoint - 1}
 	catchUp := CatchUp{Target: invented.GetHead(), Peers: []Peer{leader}, MaxReplayedRecords: 1000, MinCompletePeers: 2, Logger: discardLogger}
-	catchUp.FetchSignedHeads = func(context.Context) []proof.Head { return nil }
+	catchUp.FetchSignedHeads = func(context.Context) ([]proof.Head, error) { return nil, nil }
 	var failure error
 	if state, _, err := catchUp.Run(t.Context(), log.Fork(log.kept).CopyVerifier()); err == nil {
 		failure = fmt.Errorf("the replica took %d grants without their records or a signed head", len(state.ListGrants()))
 	}
 	testutil.ExpectFailure(t, "without their records or a signed head", failure)
+}
+
+func TestCatchUpSkipsNothingWhileTheSignedHeadsAreUnknown(t *testing.T) {
+	log, failure := newTestLog(t), errors.New("a follower has not answered")
+	catchUp := CatchUp{Target: log.GetHead(), Peers: []Peer{log.newHonestPeer()}, MaxReplayedRecords: 10, Logger: discardLogger}
+	catchUp.FetchSignedHeads = func(context.Context) ([]proof.Head, error) { return nil, failure }
+	if _, _, err := catchUp.Run(t.Context(), verifier.New(log.ID)); !errors.Is(err, failure) {
+		t.Fatalf("the catch-up returned %v, expected %v", err, failure)
+	}
 }
 
 func TestCatchUpSkipsToACheckpointThatAnySignedHeadIncludes(t *testing.T) {
@@ -327,7 +336,7 @@ func TestCatchUpSkipsToACheckpointThatAnySignedHeadIncludes(t *testing.T) {
 		"head before the checkpoint":   {[]proof.Head{log.SignHead(log.checkpoint - 1)}, false},
 	} {
 		catchUp := CatchUp{Target: log.GetHead(), Peers: []Peer{log.newHonestPeer()}, MaxReplayedRecords: 10, Logger: discardLogger, StoreBatch: func(batch.Verified) error { return nil }}
-		catchUp.FetchSignedHeads = func(context.Context) []proof.Head { return test.signedHeads }
+		catchUp.FetchSignedHeads = func(context.Context) ([]proof.Head, error) { return test.signedHeads, nil }
 		if state, hasSkipped, err := catchUp.Run(t.Context(), verifier.New(log.ID)); err != nil || hasSkipped != test.hasSkipped || state.GetPosition() != log.GetPosition() {
 			t.Errorf("%s: the catch-up returned hasSkipped %t and %v", name, hasSkipped, err)
 		}

@@ -58,7 +58,7 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 	catchUp := history.CatchUp{
 		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(sources), LatePeers: s.connectLatePeers(sources),
 		MaxReplayedRecords: s.env.MaxReplayedRecords, Lookahead: &s.lookahead, CheckSkipped: s.checkFetchedHeads, StoreBatch: s.storeFetched, Logger: s.logger,
-		FetchSignedHeads: func(ctx context.Context) []proof.Head { return s.fetchSignedHeads(ctx, snapshot.Source) },
+		FetchSignedHeads: func(ctx context.Context) ([]proof.Head, error) { return s.fetchSignedHeads(ctx, snapshot.Source) },
 	}
 	if storeCount := s.store.GetObjectStoreCount(); s.store.GetPosition() == 0 && storeCount < storage.MaxObjectStoreCount {
 		if err := history.CheckPeersHaveNoOtherStores(s.ctx, catchUp.Peers, storeCount); err != nil {
