@@ -1,8 +1,6 @@
 package split
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -47,22 +45,26 @@ func TestNodesSaveAPlannedSplitAfterItsKeyHasUsedEveryStream(t *testing.T) {
 }
 
 func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
-	f := startFixture(t, devcluster.Options{})
-	creation, plan := f.planPort(f.Nodes...)
-	f.Nodes[2].Kill()
-	f.configureRegistry(creation, plan)
-	f.MustRun(harness.FormatEvents("country", 1), "append", string(country))
-	var err error
-	// On a busy machine, an attempt can end before any replica has answered.
-	harness.WaitUntil(t, "the port's writer gets an answer", func() bool {
-		result := f.Run(harness.FormatEvents("port", 1), "append", string(port), "--timeout", "3s")
-		if err = nil; result.ExitCode != 0 {
-			err = errors.New(result.Stdout)
-		}
-		return err == nil || strings.Contains(result.Stdout, string(entry.CodeNotReady))
-	})
-	testutil.ExpectFailure(t, string(entry.CodeNotReady), err)
-	f.MustStart(f.Nodes[2])
-	f.waitUntilOpen()
-	f.requireSavedIn(port, f.openWriter(f.Client))
+	for name, index := range map[string]int{"founder": 0, "other node": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, devcluster.Options{})
+			creation, plan := f.planPort(f.Nodes...)
+			f.Nodes[index].Kill()
+			f.configureRegistry(creation, plan)
+			f.requireSavedIn(country, f.openWriter(f.Client))
+			f.MustRun(harness.FormatEvents("port", 1), "append", string(port))
+
+			// A split would stop the port's writers until the node returns.
+			if result := f.Run("", "shard", "create", string(port), "--timeout", "3s"); result.ExitCode == 0 || len(f.listPositions(country, entry.KindSplit)) > 0 {
+				t.Fatalf("shard create has passed or split the country's shard: %s", result)
+			}
+			harness.WaitUntil(t, "the port's reader gets the country's shard", func() bool {
+				shards, err := f.Client.ResolveShardList(harness.NewContext(t), string(port))
+				return err == nil && shards[0] == country
+			})
+			f.MustStart(f.Nodes[index])
+			f.waitUntilOpen()
+			f.requireSavedIn(port, f.openWriter(f.Client))
+		})
+	}
 }

@@ -526,9 +526,11 @@ func (x *FetchHeadRequest) GetShard() string {
 type FetchHeadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the replica has none.
-	Head          []byte `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Head []byte `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	// The replica has never joined the shard's Raft group, and its node can have lost no record of the shard.
+	HasNeverJoined bool `protobuf:"varint,2,opt,name=has_never_joined,json=hasNeverJoined,proto3" json:"has_never_joined,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchHeadResponse) Reset() {
@@ -566,6 +568,13 @@ func (x *FetchHeadResponse) GetHead() []byte {
 		return x.Head
 	}
 	return nil
+}
+
+func (x *FetchHeadResponse) GetHasNeverJoined() bool {
+	if x != nil {
+		return x.HasNeverJoined
+	}
+	return false
 }
 
 type ConfirmObjectRequest struct {
@@ -1552,9 +1561,10 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"stateBytes\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\"(\n" +
 	"\x10FetchHeadRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\"'\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"Q\n" +
 	"\x11FetchHeadResponse\x12\x12\n" +
-	"\x04head\x18\x01 \x01(\fR\x04head\"J\n" +
+	"\x04head\x18\x01 \x01(\fR\x04head\x12(\n" +
+	"\x10has_never_joined\x18\x02 \x01(\bR\x0ehasNeverJoined\"J\n" +
 	"\x14ConfirmObjectRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\":\n" +

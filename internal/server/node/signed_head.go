@@ -15,5 +15,5 @@ func (s *peerService) FetchHead(ctx context.Context, request *connect.Request[ap
 		return nil, err
 	}
 	_, note := hosted.GetHead()
-	return newResponse(&api.FetchHeadResponse{Head: note}, nil)
+	return newResponse(&api.FetchHeadResponse{Head: note, HasNeverJoined: hosted.HasNeverJoined()}, nil)
 }

@@ -50,6 +50,8 @@ type Status struct {
 	ActiveSet uint64
 	// WaitingFor lists the nodes whose answers an unconfirmed replica lacks.
 	WaitingFor []NodeID
+	// HasNeverJoined is true while Config.IsNew holds for a replica without a log or records, which has thus acknowledged nothing.
+	HasNeverJoined bool
 	// NeedsRecover is true if the shard cannot resume without [Replica.Recover].
 	NeedsRecover bool
 	// HasAbandonedRecords is true if the shard was recovered at a position below AppliedPosition, and is still below it.
@@ -63,7 +65,7 @@ type statusSummary struct {
 	id, generation, term, leader, membershipVersion, activeSet uint64
 	state                                                      State
 	acceptsAppends, canServe, needsRecover, isSlow             bool
-	forwardsLate                                               bool
+	forwardsLate, hasNeverJoined                               bool
 	answerCount                                                int
 }
 
@@ -81,6 +83,7 @@ func (r *Replica) summarizeStatus() statusSummary {
 		needsRecover:      r.reports.needsRecover(),
 		isSlow:            r.shedsWriters(),
 		forwardsLate:      r.forwardsLate(),
+		hasNeverJoined:    r.state.isNew && !r.hasLog() && r.applied.Position == 0,
 		answerCount:       len(r.reports.answers),
 	}
 }
@@ -107,6 +110,7 @@ func (r *Replica) GetStatus() Status {
 		IsSlow:          summary.isSlow,
 		ForwardsLate:    summary.forwardsLate,
 		NeedsRecover:    summary.needsRecover,
+		HasNeverJoined:  summary.hasNeverJoined,
 	}
 	if status.State == StateUnconfirmed {
 		status.WaitingFor = r.reports.listMissingNodes()

@@ -131,7 +131,7 @@ func (s *Runner) ListGrants(key entry.PublicKey, permission entry.Permissions) (
 // GetWriterState returns the live grants and the streams of key, as of a position that covers every
 // entry acknowledged before the call. Another caller than the key's holder needs the read permission.
 func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key entry.PublicKey, request *api.GetWriterStateRequest) (*api.GetWriterStateResponse, error) {
-	if _, err := s.ConfirmPosition(ctx); err != nil {
+	if err := s.confirmPositionOrPending(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.checkRoute(entry.ShardName(request.GetForPort())); err != nil {

@@ -127,7 +127,7 @@ func (s *Runner) checkOpen() error {
 // ConfirmOpen fails with entry.CodePortPending if a majority confirms that the port has not inherited its country's grants yet.
 func (s *Runner) ConfirmOpen(ctx context.Context) error {
 	if s.isPending.Load() {
-		if _, err := s.ConfirmPosition(ctx); err != nil {
+		if err := s.confirmPositionOrPending(ctx); err != nil {
 			return err
 		}
 	}

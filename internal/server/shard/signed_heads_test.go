@@ -26,12 +26,13 @@ type headPeer struct {
 	err   error
 	delay time.Duration
 	// isDead means that the node sends no pings.
-	isDead bool
+	isDead         bool
+	hasNeverJoined bool
 }
 
 func (p headPeer) FetchHead(ctx context.Context, _ *connect.Request[api.FetchHeadRequest]) (*connect.Response[api.FetchHeadResponse], error) {
 	wait.Sleep(ctx, p.delay)
-	return connect.NewResponse(&api.FetchHeadResponse{Head: p.note}), errors.Join(p.err, ctx.Err())
+	return connect.NewResponse(&api.FetchHeadResponse{Head: p.note, HasNeverJoined: p.hasNeverJoined}), errors.Join(p.err, ctx.Err())
 }
 
 func TestFetchSignedHeadsReturnsValidHeadsOnceAFollowerHasOne(t *testing.T) {

@@ -187,9 +187,15 @@ func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) err
 	if err := state.RequireFeatureLevel(entry.KindSplit.GetFeatureLevel(), "splitting a port"); err != nil {
 		return err
 	}
-	isSplit := false
+	isFounded, isSplit := false, false
 	return o.waitUntil(ctx, func() (string, error) {
-		// An answer shows that the port has a majority, which must precede the split.
+		// The port must have a majority before the split. An answer shows that, but only after the port's founding.
+		if !isFounded {
+			status, err := GetShardStatus(ctx, o.Client, port)
+			if isFounded = slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.report.GetPosition() >= entry.GenesisPosition }); !isFounded {
+				return fmt.Sprintf("the founding of %s, which needs each of its nodes", port), err
+			}
+		}
 		writeShard, err := o.Client.ResolveWriteShard(ctx, port)
 		if err == nil && !isSplit {
 			err = o.Client.EnsureSplit(ctx, port)
