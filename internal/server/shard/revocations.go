@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -115,13 +116,15 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 	return nil
 }
 
-// listMissedGrants returns the grants that the problems revocation_missing and revocation_incomplete name.
-func (s *Runner) listMissedGrants(omitUncompared bool) ([]uint64, error) {
+// addMissedGrants adds to response the grants that the problems revocation_missing and revocation_incomplete name.
+func (s *Runner) addMissedGrants(response *api.GetWriterStateResponse, omitUncompared bool) error {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	s.updateCopyProblem()
 	copies, err := s.copies.ListMissedCopies(omitUncompared)
-	return append(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())...), err
+	response.MissedGrants = append(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())...)
+	response.HasUncomparedCopies = len(s.copies.GetPendingComparison().Revocations) > 0
+	return err
 }
 
 // AwaitsRevocations implements commit.Target.
