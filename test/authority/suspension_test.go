@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
@@ -87,4 +88,27 @@ func TestEqualGrantReplacesACopyThatAwaitsItsComparison(t *testing.T) {
 		return err == nil && slices.Contains(missed, copyPosition)
 	})
 	f.appendEvent("scanner", "nl")
+}
+
+// The new ports cannot finish their own comparison, because the shard with the rotation is down.
+func TestNewPortTakesNoEventOfACopyThatItsCountryHasSuspended(t *testing.T) {
+	f, spare := startFixtureBeforeUpgrade(t)
+	f.rotateFlattenedBrokers("nl/rtm", "nl", "first", "second")
+	f.revokeDuringOutage(spare, "first-successor")
+	f.waitForLiveCopyReport("first-scanner", "nl")
+	spare.Stop()
+	host := testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl")).ListReplicaNodes("nl")[0].Name
+	other := f.Nodes[slices.IndexFunc(f.Nodes, func(node *devcluster.Process) bool { return node.Name != host && node != spare })].Name
+	for port, node := range map[entry.ShardName]string{"nl/ams": host, "nl/vli": other} {
+		f.MustRun("", "shard", "create", string(port), "--nodes", node)
+		harness.WaitUntil(t, "the port refuses the suspended copy", func() bool {
+			result := f.runAs("first-scanner", "append", string(port), "--timeout", "2s")
+			// Another node learns of the suspension with its next poll.
+			if result.ExitCode == 0 && node == host {
+				t.Fatalf("%s has saved the event: %s", port, result)
+			}
+			return strings.Contains(result.Stdout+result.Stderr, "another replica has suspended")
+		})
+		f.appendEvent("second-scanner", port)
+	}
 }

@@ -95,7 +95,7 @@ func (n *Node) runRevocationPolling(ctx context.Context) error {
 // pollRevocations copies the pool of the node with number until the registry no longer lists it.
 func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 	follower, refresher := revocations.NewFollower(n.env.Revocations), n.env.Revocations.Refresher
-	defer follower.EndBacklog()
+	defer follower.Close()
 	// answered is the last refresh for which the peer has sent its last page.
 	var answered *revocations.Refresh
 	for next := new(api.ListRevocationsRequest); ctx.Err() == nil; {
@@ -121,7 +121,10 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 			continue
 		}
 		follower.AddPage(response)
-		if next = (&api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}); response.GetPoolSize() > next.Offset {
+		next = &api.ListRevocationsRequest{
+			PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset(), SuspendedCopiesChecksum: response.GetNext().GetSuspendedCopiesChecksum(),
+		}
+		if response.GetPoolSize() > next.Offset {
 			answered = nil
 		} else {
 			answered, next.NeedsFingerprints = refresh, true

@@ -56,7 +56,7 @@ func (t *CopyTracker) CheckCopies(state *verifier.Verifier, timestamp int64) err
 		grant, isFound := state.GetGrant(position)
 		return !isFound || !grant.IsLive(timestamp)
 	})
-	if len(t.missed) > 0 {
+	if t.updateReport(); len(t.missed) > 0 {
 		revokedKeys := map[uint64]entry.PublicKey{}
 		for position, missed := range t.missed {
 			revokedKeys[position] = missed.RevokedKey

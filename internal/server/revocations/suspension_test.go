@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -69,9 +70,62 @@ func TestOpeningPortSuspendsTheCopyThatItsCountryHasSuspended(t *testing.T) {
 	if tracker.CheckCopies(state, 0) == nil {
 		t.Fatal("CheckCopies passes before the comparison")
 	}
+	inherited := port.GetInheritedWriter(f.destination.NewWriter(f.copyPosition)).Grant
+	testutil.RequireCode(t, tracker.CheckAdmission(state, &entry.Entry{Kind: entry.KindEvents, Grant: inherited}), entry.CodeNotReady)
+}
+
+func TestReplicaRefusesACopyThatAPeerSuspendsOnlyUntilItsOwnComparison(t *testing.T) {
+	f := newCopyFixture(t)
+	f.broker.Rotate(f.broker, logtest.NewSigner("successor"))
+	f.revokeInSource(f.broker.GetPublicKey())
+	if peerTracker := NewCopyTracker(f.pool); f.compareCopies(peerTracker) == nil || !f.isCopySuspended(peerTracker) {
+		t.Fatal("the peer has not suspended the copy")
+	}
+	pool := NewPool(f.pool.RegistryID)
+	tracker, follower := NewCopyTracker(pool), NewFollower(pool)
+	requireRefusal := func(position uint64, expected bool) {
+		t.Helper()
+		if err := tracker.CheckAdmission(f.state, &entry.Entry{Kind: entry.KindEvents, Grant: position}); (err != nil) != expected || expected && err.Code != entry.CodeNotReady {
+			t.Fatalf("the admission under grant %d returned %v, expected not_ready: %t", position, err, expected)
+		}
+	}
+	first := f.pool.ListPage(t.Context(), &api.ListRevocationsRequest{})
+	follower.AddPage(first)
+	requireRefusal(f.copyPosition, true)
+
+	repeated := f.pool.ListPage(t.Context(), RewindRequest(first.Next))
+	if follower.AddPage(repeated); len(repeated.SuspendedCopies) > 0 || tracker.CheckCopies(f.state, 0) == nil {
+		t.Fatalf("the peer has repeated %d fingerprints, or no comparison is pending", len(repeated.SuspendedCopies))
+	}
+	requireRefusal(f.copyPosition, true)
+	requireRefusal(entry.GenesisPosition, false)
+	if passedOn := pool.ListPage(t.Context(), &api.ListRevocationsRequest{}); len(passedOn.SuspendedCopies) > 0 {
+		t.Fatal("the node passes on its peer's report")
+	}
+
+	// The replica's own comparison refutes the peer.
+	tracker.RecordComparison(tracker.GetPendingComparison(), nil)
+	requireRefusal(f.copyPosition, false)
+
+	tracker = NewCopyTracker(pool)
+	requireRefusal(f.copyPosition, true)
+	follower.Close()
+	requireRefusal(f.copyPosition, false)
+}
+
+func TestNodesThatHaveAllRestartedRefuseTheCopyThatTheySuspended(t *testing.T) {
+	f := newCopyFixture(t)
+	f.broker.Rotate(f.broker, logtest.NewSigner("successor"))
+	f.revokeInSource(f.broker.GetPublicKey())
+	if tracker := NewCopyTracker(f.pool); f.compareCopies(tracker) == nil || !f.isCopySuspended(tracker) {
+		t.Fatal("the copy is not suspended")
+	}
+	// The node's file has only the revocations.
+	pool := NewPool(f.pool.RegistryID)
+	pool.addPage(f.pool.buildPage(0), true)
 	var failure error
-	if tracker.CheckAdmission(state, &entry.Entry{Kind: entry.KindEvents, Grant: port.GetInheritedWriter(f.destination.NewWriter(f.copyPosition)).Grant}) == nil {
-		failure = errors.New("the port admits the copy's entry before its comparison")
+	if NewCopyTracker(pool).CheckAdmission(f.state, &entry.Entry{Kind: entry.KindEvents, Grant: f.copyPosition}) == nil {
+		failure = errors.New("the replica admits the copy's entry before its comparison")
 	}
 	testutil.ExpectFailure(t, "admits the copy's entry", failure)
 }
