@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 const (
@@ -30,6 +31,11 @@ const (
 func (n *Node) startRevocationPool() {
 	pool := revocations.NewPool(getRegistryID(n.registry.GetVersion().State))
 	pool.GetRegistryState = n.registry.GetVerifier
+	pool.VisitShardStates = func(visit func(*verifier.Verifier)) {
+		for _, hosted := range n.listShards() {
+			hosted.UseVerifier(visit)
+		}
+	}
 	file := revocations.OpenFile(pool, filepath.Join(n.config.DataDirectory, revocationsFileName), n.logger)
 	pool.Refresher = revocations.NewRefresher(func() map[replica.NodeID]replica.Peer {
 		peers := map[replica.NodeID]replica.Peer{}

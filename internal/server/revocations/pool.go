@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxPoolBytes is the size from which a Pool takes from its peers only the revocations of the root keys and operators.
+	// maxPoolBytes is the size from which a Pool takes from its peers only the revocations that satisfy isExemptFromLimit.
 	// It is twice what one shard admits.
 	maxPoolBytes = 128 << 20
 	// sharedPoolBytes is the size from which the rest is reserved for operators, and for the accounts that have
@@ -44,6 +44,8 @@ type Pool struct {
 	Refresher *Refresher
 	// GetRegistryState returns the node's read-only copy of the registry, which names the operators. It may be nil, and must not block.
 	GetRegistryState func() *verifier.Verifier
+	// VisitShardStates calls visit with the state of each of the node's replicas, under that state's lock. It may be nil.
+	VisitShardStates func(visit func(*verifier.Verifier))
 
 	// id tells a peer that its offset belongs to an earlier process.
 	id   uint64
@@ -114,6 +116,17 @@ func encodePaths(paths []entry.Hash) (encoded []byte) {
 // addEntry ignores data unless it is a correctly signed revocation for the country. Whether its signer has authority
 // is for each shard to decide. isLocal means that one of the node's replicas or its file has data, which bounds such entries.
 func (p *Pool) addEntry(data, encodedPaths []byte, isLocal bool) (isAdded bool) {
+	// This precedes the mutex, which the holder of a replica's state may be waiting for.
+	if !isLocal && p.exceedsLimit(data, maxPoolBytes) {
+		if prepared := p.prepareRevocation(data); prepared == nil {
+			return false
+		} else if !p.isExemptFromLimit(&prepared.Entry) {
+			if !p.hasOverflowed.Swap(true) {
+				p.Growth.Fire()
+			}
+			return false
+		}
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A digest would let a copy with too few root signatures displace the valid one.
@@ -125,18 +138,11 @@ func (p *Pool) addEntry(data, encodedPaths []byte, isLocal bool) (isAdded bool) 
 	if p.byteCount >= sharedPoolBytes && p.isKnown[sha256.Sum256(data)] {
 		return false
 	}
-	prepared := &verifier.Prepare(entry.Hash{}, [][]byte{bytes.Clone(data)})[0]
-	fields := prepared.Entry.RevokeKey
-	if prepared.Err != nil || fields == nil || fields.Country == "" || fields.ScopeID != p.RegistryID {
+	prepared := p.prepareRevocation(data)
+	if prepared == nil {
 		return false
 	}
-	if p.byteCount >= maxPoolBytes && !isLocal && !p.isFromOperator(&prepared.Entry) {
-		if !p.hasOverflowed.Swap(true) {
-			p.Growth.Fire()
-		}
-		return false
-	}
-	dataHash := sha256.Sum256(data)
+	fields, dataHash := prepared.Entry.RevokeKey, sha256.Sum256(data)
 	added := &pooledRevocation{verifier.Revocation{RevokeKey: *fields, Digest: prepared.Digest, Data: prepared.Data}, prepared, binary.BigEndian.Uint64(dataHash[:])}
 	for path := range slices.Chunk(encodedPaths, len(entry.Hash{})) {
 		added.SignerPaths = append(added.SignerPaths, entry.Hash(path))
@@ -149,13 +155,30 @@ func (p *Pool) addEntry(data, encodedPaths []byte, isLocal bool) (isAdded bool) 
 	return true
 }
 
-// isFromOperator reports whether the registry's root keys, or the holder of one of their grants there, signed revocation.
-func (p *Pool) isFromOperator(revocation *entry.Entry) bool {
-	if p.GetRegistryState == nil {
-		return false
+// prepareRevocation returns nil unless data is a correctly signed revocation for the country.
+func (p *Pool) prepareRevocation(data []byte) *verifier.Prepared {
+	prepared := &verifier.Prepare(entry.Hash{}, [][]byte{bytes.Clone(data)})[0]
+	if fields := prepared.Entry.RevokeKey; prepared.Err != nil || fields == nil || fields.Country == "" || fields.ScopeID != p.RegistryID {
+		return nil
 	}
-	state := p.GetRegistryState()
-	return state.GetRevocations().HasCurrentSigner(revocation, state.GetTimestamp()) && isRootOrOperator(state, revocation.RevokeKey.Signer, state.GetTimestamp())
+	return prepared
+}
+
+// isExemptFromLimit reports whether revocation is from the root keys or an operator, or ends a live grant, in the
+// registry or in one of the node's replicas.
+func (p *Pool) isExemptFromLimit(revocation *entry.Entry) (isExempt bool) {
+	visit := func(state *verifier.Verifier) {
+		recorded, timestamp := state.GetRevocations(), state.GetTimestamp()
+		isExempt = isExempt || state.GetPosition() > 0 && recorded.HasCurrentSigner(revocation, timestamp) &&
+			(isRootOrOperator(state, revocation.RevokeKey.Signer, timestamp) || len(recorded.ListRevocationTargets(revocation.RevokeKey, timestamp)) > 0)
+	}
+	if p.GetRegistryState != nil {
+		visit(p.GetRegistryState())
+	}
+	if !isExempt && p.VisitShardStates != nil {
+		p.VisitShardStates(visit)
+	}
+	return isExempt
 }
 
 // exceedsLimit reports whether the pool lacks the revocation data, and has used limitBytes.

@@ -121,7 +121,7 @@ func (t *Tracker) findMissing(state *verifier.Verifier, timestamp int64) (effect
 // to end, or if the pool has dropped a revocation.
 func (t *Tracker) CheckConvergence(timestamp int64) error {
 	if t.pool.hasOverflowed.Load() {
-		return fmt.Errorf("this node holds %d MiB of revocations, the limit, and has dropped one whose signer is no operator of the registry", maxPoolBytes>>20)
+		return fmt.Errorf("this node holds %d MiB of revocations, the limit, and has dropped one that ended no grant in its replicas, and whose signer is no operator there or in the registry", maxPoolBytes>>20)
 	}
 	if missed := t.findMissedGrants(timestamp); len(missed) > 0 {
 		return newMissedGrantsError(t.state.GetShardName(), missed, "although a revocation was meant to end them, because its signer's key is not above them in this shard")

@@ -139,3 +139,6 @@ func (t *commitTarget) CheckPooledRevocations(state *verifier.Verifier, prepared
 
 // GetRegistryID implements commit.Target.
 func (t *commitTarget) GetRegistryID() entry.Hash { return t.env.Revocations.RegistryID }
+
+// UseVerifier calls use with the applied state, under its lock.
+func (s *Runner) UseVerifier(use func(*verifier.Verifier)) { (*commitTarget)(s).UseVerifier(use) }
