@@ -18,3 +18,6 @@ and the node has a backlog until it has those from any peer. `TestEntriesWaitFor
 **No fix for the rest.** The limit trades two faults. Until a revocation arrives, a slow peer that has it sends the same bytes as a faulty peer that only claims it, and fingerprints are claims too.
 Any wait for the first is an outage by the second, and any bound on that outage admits entries before the first has finished. Counting only pages with new revocations does not help, since any key can sign one.
 `TestPeerThatMisstatesItsPoolSizeStopsNoShard` and `TestEntriesWaitForASlowPeerBeyondTheLimitOfBacklogs` are the expected failures.
+
+A model-run review proposed to ask that peer for just the keys of an entry's grant. That was not built. It would put a call to the slow or faulty peer before each grant's first entry, which again needs a timeout after which entries are taken.
+A faulty node could then delay new writers in place of refusing all, and a slow one would have to answer within that timeout. It narrows both cases and removes neither.

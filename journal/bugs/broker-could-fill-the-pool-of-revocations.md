@@ -17,4 +17,6 @@ Many brokers together could still fill the rest, with 64 entries in each shard. 
 
 **A pool that operators had filled** still dropped every revocation. Beyond 128 MiB it now takes those that the node's own replicas have saved, which their states bound, and those that the registry's
 root keys or operators have signed, which a faulty peer cannot forge. `TestPoolThatOperatorsFilledPassesOnARevocation` shows it. The pool then grows with those, and checks the signature of each unknown entry.
-`status` reports a dropped one, which needs an operator whose key has no grant in the registry.
+
+It also takes one whose signer is an operator in one of the node's replicas, or that ends a live grant there (`TestPoolThatOperatorsFilledTakesTheRevocationOfAShardsOwnOperator`). That costs a lookup in each replica for each unknown entry beyond the limit.
+`status` reports a dropped one. It would only have barred a key without a grant, or applied to a replica that the node gets later. The same test has that expected failure.

@@ -19,9 +19,13 @@ Before it skips, a replica now asks the others for their majority-signed heads. 
 
 **Cost.** The new peer call `FetchHead` and one proof for each skip, and 2 s if the leader or all other replicas are silent. After a recovery whose survivor has no head, a peer with an old disk makes a new replica replay the whole history, which can need the object store.
 
-**Still open.** A follower that needs over 2 s counts as having no head, and the leader's own head is then discarded. The last case of `TestFetchSignedHeadsReturnsValidHeadsOnceAFollowerHasOne` is the expected failure.
-A model-run review proposed to use any valid head, and otherwise to wait for every replica or replay. By reading, that can stall an ordinary catch-up: with one of three replicas down, the leader's head cannot advance,
-and if it precedes every checkpoint that the leader has, the lagging replica must replay evicted records from the object store before it votes. It was not built.
+**A slow follower** counted as having no head after 2 s, and the leader's own head was then discarded. Now a follower counts as having none only once it has answered so, or the failure detector calls it dead.
+While a live one has not answered, the leader's signed head must include the checkpoint. Without any head the replica waits up to 30 s, and then fails that attempt, which `status` reports.
+`TestFetchSignedHeadsReturnsValidHeadsOnceAFollowerHasOne` and `TestCatchUpSkipsNothingWhileTheSignedHeadsAreUnknown` show it. The cost: a node that sends pings and no answers stops a catch-up from a leader without a head, until that node is stopped.
 
-**No fix for the rest.** If no replica but the faulty leader sends a head, all that the lagging one receives is what an honest survivor of a recovery sends. That takes a majority of faulty, silent, empty or earlier replicas.
+**An attempt that was not kept.** A build that never skipped without a head passed the tests of restores and recoveries in `test/archive` and `internal/server/node`, but a trace of the recovery tests showed two clusters
+replaying all of their 65,000 records, because no replica had sent a head. A recovered shard would so stay down until a second replica had read its whole history, and for good if the survivor lacked a part of it.
+An exception for recoveries does not help: no operator signs an epoch, so a faulty leader can claim one.
+
+**No fix for the rest.** If no replica but the faulty leader sends a head, all that the lagging one receives is what an honest survivor of a recovery sends. That takes a majority of faulty, dead, empty or earlier replicas.
 `TestCatchUpRefusesAnInventedCheckpointOfItsOnlyPeer` is the expected failure.

@@ -11,4 +11,6 @@ A key that signs under an unwanted grant writes under a stranger's subject. In e
 | A late renewal, after the key has used another broker's grant | The holder has left the first broker, which restores its subject unasked. | Require `accept` | `TestKeyWithoutAPinAcceptsALateRenewalOfItsEarlierSubject` |
 | One subject used in a port and another in the country's shard | The change of brokers went the other way. The logs have no common order, and each has its own clock. | Require `accept` | `TestKeyWithoutAPinAcceptsInAPortTheSubjectThatItUsedLast` |
 
+Waiting in the second case was built and undone. Its test passed, but `TestPortWithoutItsCountrysShardListsTheGrantsThatDoNotDependOnIt` failed: no new key that the creator had granted could write in the port during the outage.
+
 Inheriting the keys' use at the split would narrow the first two, but not cover later entries. Requiring pins would stop every deployed writer.

@@ -6,6 +6,9 @@
 
 **Cause.** `listMissedCopies` omits the copies whose comparison is pending, so they count as equal grants.
 
-**Open.** Waiting for the comparison would fail each repeated `grant` in the shard during the outage. A fix must treat only the uncompared copies as unequal, and was not tried.
+**Fix.** A replica says whether a revocation awaits its comparison. `grant` then counts no flattened copy as equal, and issues a new grant, which a repeated call finds. Waiting for the comparison would fail `grant` during the outage.
+`shard copy-grants` still counts those copies, since it would otherwise double each of them.
 
-**Test.** `TestEqualGrantReplacesACopyThatAwaitsItsComparison` is the expected failure.
+**Test.** `TestEqualGrantReplacesACopyThatAwaitsItsComparison`.
+
+**Cost.** One field in `GetWriterState`. A valid copy's key gets a second grant if `grant` is repeated during a comparison, also just after a restart. A later revocation of the broker does not end that grant.

@@ -28,5 +28,5 @@ Both of the tester's cases pass. The second now waits for `grant_revoked` instea
 
 **Cost.** A Writer that is open under the copy waits until the operator ends or reissues that grant.
 
-**Still open.** The grant stays live, so views and relays accept it, and so does a restarted replica until it has read the other shards.
+**Still open.** The grant stays live, so views and relays accept it, and a restarted replica [serves its reads](opening-port-takes-a-suspended-copy.md) until it has read the other shards.
 `TestStatusReportsTheFlattenedCopyOfABrokerThatRotatedInAnUnreachableShard` has that expected failure.

@@ -8,10 +8,19 @@
 
 **Fix.** `shard create` registers a port only after each of its nodes has confirmed a head of the registry or of the country's shard, if it has one of those.
 
-**Still open.** A node can fail between that check and the founding, and a node with neither shard is not checked. A further model-run test showed the same with a broken link between two followers, which both reach their leader.
-Falling back whenever the country's shard has no split was rejected. After a recovery that has lost the split, it would send an open port's events and reads to the country's shard.
-A safe fix needs a majority of the port's replicas to state that they have never joined, which is a new message.
+A node can still fail between that check and the founding, and a further model-run test showed the same outage with a broken link between two followers, which both reach their leader.
+So a replica that has never joined the port now asks the others, and answers `port_pending` if a majority of the only replica set has never joined either. That is the claim on which a founding rests, and nothing commits without one of them.
+`shard create` took `port_pending` for proof of a majority, so it now waits for the genesis before it splits the country's shard.
 
-**Tests.** `TestPortIsNotRegisteredWhileOneOfItsNodesIsCutOff`, and the expected failure `TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown`.
+| Option | Why not |
+|---|---|
+| Fall back whenever the country's shard has no split | After a recovery that has lost the split, it would send an open port's events and reads to the country's shard. |
+| One replica that has never joined answers alone | The others may have opened the port without it. |
 
-**Cost.** One more round trip to each node in `shard create`, which also waits for a node that is still joining that shard.
+**Tests.** `TestPortIsNotRegisteredWhileOneOfItsNodesIsCutOff`, `TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown`, `TestReplicaThatHasNeverJoinedNeedsAMajorityOfSuchReplicas`.
+With the link between the founder and another node cut, `append` got a receipt of the country's shard, and one of the port after the link returned.
+
+**Cost.** Two more round trips to each node in `shard create`, which also waits for a node that is still joining that shard. One field in `FetchHead`, and that call for each request to an unfounded port.
+Nodes of earlier releases do not count toward the majority. An earlier `shard create` splits the country's shard before the founding, and the port's writers then wait as they did before.
+
+**What remains.** The clients still fail while the port has neither a majority of voters nor one of replicas that have never joined: in a set of two, or if a second node has joined and one of the two fails before the third has.

@@ -15,5 +15,6 @@
 **Still open.** If the key has only a broker's unused grant, `rotate --public-key` by the operator or the key itself still fails, and advises `--grant` (`TestPortRotatesAnUnusedKeyWithoutItsCountryShard`).
 The port's log is the same if that grant is a stranger's and the key's own was pruned before the split. The new key accepts whatever the operator rotates to it, so it would then sign under the stranger's subject.
 
-Rotating it anyway was considered again and rejected, since it would turn a refusal with a remedy into entries under a wrong subject. Keeping the rotated grant provisional would work, but `rotate --grant` must still
+Rotating it anyway was built and undone. It passed that test, but on real processes the new key then accepted a stranger's subject, which the old key had refused while the country's shard was up.
+That turns a refusal with a remedy into entries under a wrong subject. Keeping the rotated grant provisional would work, but `rotate --grant` must still
 count as consent and is the same entry. So it needs a new field of `rotate`, and a request for the former key's pins to the country's shard. That was not built.
