@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -44,10 +46,23 @@ func TestNodesSaveAPlannedSplitAfterItsKeyHasUsedEveryStream(t *testing.T) {
 	f.MustRun("", "audit", "nl/*")
 }
 
+// waitUntilNodesHaveReachedRegistry returns once each node can tell a new shard from one that it has lost.
+func (f *fixture) waitUntilNodesHaveReachedRegistry() {
+	for _, node := range f.Nodes {
+		harness.WaitUntil(f.t, node.Name+" has reached the registry", func() bool {
+			ctx := harness.NewContext(f.t)
+			endpoint := testutil.Must(f.Client.GetEndpoint(ctx, "nl", node.Name))
+			status, err := transport.Call(ctx, transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).GetStatus, &api.GetStatusRequest{})
+			return err == nil && !status.GetIsAwaitingRegistry()
+		})
+	}
+}
+
 func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
 	for name, index := range map[string]int{"founder": 0, "other node": 2} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, devcluster.Options{})
+			f.waitUntilNodesHaveReachedRegistry()
 			creation, plan := f.planPort(f.Nodes...)
 			f.Nodes[index].Kill()
 			f.configureRegistry(creation, plan)
