@@ -1,6 +1,8 @@
 package split
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -82,4 +84,22 @@ func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
 			f.requireSavedIn(port, f.openWriter(f.Client))
 		})
 	}
+}
+
+func TestWriterKeepsItsCountrysShardWhileOneOfItsNewPortsTwoNodesIsDown(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	creation, plan := f.planPort(f.Nodes[:2]...)
+	f.Nodes[1].Kill()
+	f.configureRegistry(creation, plan)
+	f.MustRun(harness.FormatEvents("country", 1), "append", string(country))
+	var err error
+	// On a busy machine, an attempt can end before any replica has answered.
+	harness.WaitUntil(t, "the port's writer gets an answer", func() bool {
+		result := f.Run(harness.FormatEvents("port", 1), "append", string(port), "--timeout", "3s")
+		if err = nil; result.ExitCode != 0 {
+			err = errors.New(result.Stdout)
+		}
+		return err == nil || strings.Contains(result.Stdout, string(entry.CodeNotReady))
+	})
+	testutil.ExpectFailure(t, string(entry.CodeNotReady), err)
 }

@@ -122,7 +122,7 @@ func (s *Runner) addMissedGrants(response *api.GetWriterStateResponse, omitUncom
 	defer s.verifierMutex.Unlock()
 	s.updateCopyProblem()
 	copies, err := s.copies.ListMissedCopies(omitUncompared)
-	response.MissedGrants = append(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())...)
+	response.MissedGrants = slices.Concat(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime()))
 	response.HasUncomparedCopies = len(s.copies.GetPendingComparison().Revocations) > 0
 	return err
 }
