@@ -33,6 +33,14 @@ func TestDeclarationThatRespellsAQuantityWithdrawsItsEvent(t *testing.T) {
 	}
 }
 
+func TestDeclarationThatListsAnObjectTwiceWithdrawsItsEvent(t *testing.T) {
+	var err error
+	if holder := findHolderAfterDeclaration(t, `"epcList":["a","b"]`, `"epcList":["a","a","b"]`); holder != "seller" {
+		err = fmt.Errorf("the holder is %q, expected seller", holder)
+	}
+	testutil.ExpectFailure(t, `the holder is "buyer"`, err)
+}
+
 func TestExactDeclarationWithdrawsAStoredCopyWithARespelledQuantity(t *testing.T) {
 	c := newTester(t)
 	c.appendEPCISAt(1, formatHandOver("b", "seller"))

@@ -3,6 +3,7 @@ package epcis
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -113,6 +114,9 @@ func mayFailCheck(payload []byte) bool {
 }
 
 func checkPayload(logType string, payload []byte) error {
+	if text, hasMark := bytes.CutPrefix(payload, []byte("\uFEFF")); hasMark && hasCustodyMembers(text) {
+		return errors.New("the payload starts with a byte order mark, so it is not JSON; expected none")
+	}
 	object, isObject := jsonscan.ParseObject(payload, "")
 	if !isObject || !mayFailCheck(payload) {
 		return nil
@@ -156,6 +160,13 @@ func checkPayload(logType string, payload []byte) error {
 	return nil
 }
 
+// hasCustodyMembers reports whether payload is a JSON object with a holder, a bizStep, a parentID or an errorDeclaration.
+func hasCustodyMembers(payload []byte) bool {
+	object, _ := jsonscan.ParseObject(payload, "")
+	event := mapMembers(object)
+	return slices.ContainsFunc([]string{"holder", "bizStep", "parentID", "errorDeclaration"}, func(name string) bool { return event[name].Exists() })
+}
+
 // isDeclaration reports whether the rules read payload as an error declaration. That must repeat the members of a stored event, valid or not.
 func isDeclaration(payload []byte) bool {
 	facts, _ := ParseFacts(nil, payload)
@@ -186,6 +197,8 @@ func (event members) checkList(name string, checkElement func(gjson.Result) erro
 var (
 	prefixedTypePattern = regexp.MustCompile(`^(?:epcis:|https://ref\.gs1\.org/epcis/)(?:Aggregation|Association)Event$`)
 	childListPattern    = regexp.MustCompile(`(?i)^(?:child_?(?:epc|quantit)|(?:input|output)?quantityList$)`)
+	// soleChildListPattern applies only without any known children, since a DELETE then empties its parent.
+	soleChildListPattern = regexp.MustCompile(`(?i)^(?:children$|(?:epcis:|https://ref\.gs1\.org/epcis/)(?:child|epcList$|quantityList$))`)
 )
 
 func (event members) checkPacking() (isPacking bool, _ error) {
@@ -199,8 +212,9 @@ func (event members) checkPacking() (isPacking bool, _ error) {
 	} else if !slices.Contains(actions, action) {
 		return true, newMemberError("action", event["action"], fmt.Sprint("one of ", actions))
 	}
+	hasChildren := hasElements(event["childEPCs"]) || hasElements(event["childQuantityList"])
 	for name, list := range event {
-		if name != "childEPCs" && name != "childQuantityList" && hasElements(list) && childListPattern.MatchString(name) {
+		if name != "childEPCs" && name != "childQuantityList" && hasElements(list) && (childListPattern.MatchString(name) || !hasChildren && soleChildListPattern.MatchString(name)) {
 			return true, fmt.Errorf("member %.80q is unknown; expected childEPCs or childQuantityList", name)
 		}
 	}

@@ -50,3 +50,15 @@ func TestDocumentIsRefusedForWhatTheRulesWouldMisread(t *testing.T) {
 		}
 	}
 }
+
+func TestByteOrderMarkIsRefusedOnlyBeforeCustodyMembers(t *testing.T) {
+	for payload, isRefused := range map[string]bool{
+		`{"holder":"a"}`: true, `{"bizStep":"receiving"}`: true, `{"parentID":"tote"}`: true, `{"errorDeclaration":{}}`: true,
+		`{"holder":null,"weight":1}`: false, `holder,weight`: false, ``: false,
+	} {
+		err := CheckEvents(entry.Event{Type: "scan", Key: []byte("box"), Payload: []byte("\uFEFF" + payload)})
+		if (err != nil) != isRefused || err != nil && !strings.Contains(err.Error(), "byte order mark") {
+			t.Errorf("payload %s: err = %v, expected isRefused = %t", payload, err, isRefused)
+		}
+	}
+}

@@ -13,3 +13,5 @@ Keeping the qualifier in the canonical key was rejected. Replicas judge a key by
 **Test.** The shared vectors in `testdata/payload_vectors.json`, which fail without the fix.
 
 **Cost.** A writer that names a variant must use the product, a lot or a key of its own. Stored events count for the product, as before, and the refusal of a query names that key.
+
+A GS1 key without an EPC URN, such as a model number (`/8013/`), is not normalized at all, so its links on two hosts are two keys. That merges nothing. Normalizing it would change stored verdicts too, and the custody rules now name it among the unchanged keys.

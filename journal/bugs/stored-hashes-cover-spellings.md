@@ -3,6 +3,7 @@
 **Found by** an independent model-run test of the clients, on real processes. The case of `null` is what remains of [an earlier bug](empty-member-hides-a-declaration.md).
 
 **Symptom.** An event has no `eventID`. Its repeat or declaration has a quantity as `"5"` in place of `5`, a further `"uom":null`, or a Digital Link with a path before its GS1 key. An unpacking then counts twice, so a lot loses its container's hold, or the declaration withdraws nothing.
+A declaration also misses if it lists an object twice, or has a string in place of a list of one object, which only `append --format epcis` refuses.
 
 **Cause.** The identity covers those spellings.
 

@@ -32,6 +32,9 @@ const UNSUPPORTED_QUALIFIER_PATTERN = new RegExp(
 );
 const PREFIXED_TYPE_PATTERN = /^(?:epcis:|https:\/\/ref\.gs1\.org\/epcis\/)(?:Aggregation|Association)Event$/;
 const CHILD_LIST_PATTERN = /^(?:child_?(?:epc|quantit)|(?:input|output)?quantityList$)/i;
+/** Applies only without any known children, since a DELETE then empties its parent. */
+const SOLE_CHILD_LIST_PATTERN =
+  /^(?:children$|(?:epcis:|https:\/\/ref\.gs1\.org\/epcis\/)(?:child|epcList$|quantityList$))/i;
 /** Excludes the Unix epoch in any time zone, and all earlier default times. */
 const MIN_DECLARATION_YEAR = 1971;
 const TIME_PATTERN =
@@ -48,13 +51,27 @@ export function findEventProblem(
   key: string | Uint8Array,
   payload: string | Uint8Array,
 ): string | undefined {
-  let event: unknown;
+  const text = Buffer.from(payload).toString();
+  return (
+    findKeyProblem(Buffer.from(key).toString()) ??
+    findByteOrderMarkProblem(text) ??
+    findPayloadProblem(type, parseMembers(text))
+  );
+}
+
+function parseMembers(text: string): Members {
   try {
-    event = JSON.parse(Buffer.from(payload).toString());
+    return getMembers(JSON.parse(text));
   } catch {
     // The rules read only JSON.
+    return {};
   }
-  return findKeyProblem(Buffer.from(key).toString()) ?? findPayloadProblem(type, getMembers(event));
+}
+
+function findByteOrderMarkProblem(text: string): string | undefined {
+  const event = text.startsWith("\uFEFF") ? parseMembers(text.slice(1)) : {};
+  if (!["holder", "bizStep", "parentID", "errorDeclaration"].some((name) => isPresent(event[name]))) return undefined;
+  return "the payload starts with a byte order mark, so it is not JSON; expected none";
 }
 
 function getMembers(value: unknown): Members {
@@ -67,6 +84,10 @@ function isObject(value: unknown): value is Members {
 
 function isPresent(value: unknown): boolean {
   return value !== undefined && value !== null;
+}
+
+function hasElements(value: unknown): boolean {
+  return Array.isArray(value) && value.length > 0;
 }
 
 function getString(value: unknown): string {
@@ -154,9 +175,11 @@ function findClassProblem(element: unknown, action: unknown): string | undefined
 function findPackingProblem(event: Members): string | undefined {
   const { action, parentID } = event;
   if (!ACTIONS.includes(getString(action))) return describeMember("action", action, `one of ${ACTIONS.join(", ")}`);
+  const hasChildren = hasElements(event.childEPCs) || hasElements(event.childQuantityList);
   for (const [name, list] of Object.entries(event)) {
     const isKnown = name === "childEPCs" || name === "childQuantityList";
-    if (!isKnown && Array.isArray(list) && list.length > 0 && CHILD_LIST_PATTERN.test(name))
+    const isChildList = CHILD_LIST_PATTERN.test(name) || (!hasChildren && SOLE_CHILD_LIST_PATTERN.test(name));
+    if (!isKnown && hasElements(list) && isChildList)
       return `member ${JSON.stringify(name).slice(0, 80)} is unknown; expected childEPCs or childQuantityList`;
   }
   return (

@@ -15,3 +15,12 @@ test("the check of events matches the shared vectors", () => {
     assert.ok(isExpected, `${JSON.stringify(vector)} has the problem ${String(problem)}`);
   }
 });
+
+test("a byte order mark is refused only before custody members", () => {
+  for (const payload of ['{"holder":"a"}', ' {"bizStep":"receiving"}', '{"parentID":"t"}', '{"errorDeclaration":{}}']) {
+    assert.match(findEventProblem("scan", "box", Buffer.from(`\uFEFF${payload}`)) ?? "", /byte order mark/);
+  }
+  for (const payload of ['{"holder":null,"weight":1}', "holder,weight", ""]) {
+    assert.equal(findEventProblem("scan", "box", `\uFEFF${payload}`), undefined);
+  }
+});
