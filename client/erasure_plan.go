@@ -151,13 +151,16 @@ func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys [
 		hasEpoch = true
 		plan.CoversAbandonedKeys = plan.CoversAbandonedKeys || slices.ContainsFunc(record.Entry.Epoch.LostNodes, isRegistered)
 	}
-	// An accepted loss can quarantine the records of a node that the epoch does not name.
-	if !plan.CoversAbandonedKeys && hasEpoch {
-		plan.CoversAbandonedKeys = c.mayHaveQuarantine(ctx, state, plan.Shard)
-	}
 	// A recovery at entry.FeatureLevelInitial has recorded no epoch.
-	if !plan.CoversAbandonedKeys && state.MayHaveUnlistedSpellings(plan.Shard) {
+	mayLackEpoch := state.MayHaveUnlistedSpellings(plan.Shard)
+	if !plan.CoversAbandonedKeys && mayLackEpoch {
 		plan.CoversAbandonedKeys = c.mayHaveFormerReplica(ctx, state, plan.Shard)
+	}
+	// An accepted loss can quarantine the records of a node that no epoch names. Without any sign of a recovery,
+	// an unreachable replica does not count, or each outage would hide a mistyped key.
+	if !plan.CoversAbandonedKeys && (hasEpoch || mayLackEpoch) {
+		isReported, hasUnreachableNode := c.findQuarantine(ctx, state, plan.Shard)
+		plan.CoversAbandonedKeys = isReported || hasEpoch && hasUnreachableNode
 	}
 	if !plan.CoversAbandonedKeys || hasAllTargets {
 		return nil

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -26,16 +27,25 @@ func (c *Client) mayHaveFormerReplica(ctx context.Context, state *registry.State
 	})
 }
 
-// mayHaveQuarantine reports whether a registered node that has or had a replica of shard reports a quarantine, or does not answer.
-func (c *Client) mayHaveQuarantine(ctx context.Context, state *registry.State, shard entry.ShardName) bool {
+// findQuarantine reports whether a registered node that has or had a replica of shard reports a quarantine, and whether one does not answer.
+func (c *Client) findQuarantine(ctx context.Context, state *registry.State, shard entry.ShardName) (isReported, hasUnreachableNode bool) {
 	definition, _ := state.GetShard(shard)
-	return slices.ContainsFunc(state.ListNodes(), func(node entry.Node) bool {
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, node := range state.ListNodes() {
 		if !definition.HasReplicaOn(node.Number) && !definition.HadReplicaOn(node.Number) {
-			return false
+			continue
 		}
-		status, err := c.fetchShardStatus(ctx, node, shard)
-		return err != nil || slices.ContainsFunc(status.Problems, func(problem *api.Problem) bool { return problem.Code == transport.ProblemRecordsQuarantined })
-	})
+		requests.Go(func() {
+			status, err := c.fetchShardStatus(ctx, node, shard)
+			mutex.Lock()
+			defer mutex.Unlock()
+			hasUnreachableNode = hasUnreachableNode || err != nil
+			isReported = isReported || slices.ContainsFunc(status.GetProblems(), func(problem *api.Problem) bool { return problem.Code == transport.ProblemRecordsQuarantined })
+		})
+	}
+	requests.Wait()
+	return isReported, hasUnreachableNode
 }
 
 func (c *Client) fetchShardStatus(ctx context.Context, node entry.Node, shard entry.ShardName) (*api.GetStatusResponse, error) {

@@ -1,7 +1,7 @@
 package test
 
 import (
-	"errors"
+	"os"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -23,9 +23,9 @@ func TestEraseCoversAKeyThatOnlyTheQuarantineHasAtFeatureLevel1(t *testing.T) {
 	if !hasFileWithText(t, getQuarantinePath(cluster.Nodes[0]), "erased-payload") {
 		t.Fatal("the quarantine lacks the event after position 2")
 	}
-	var err error
-	if result := cluster.Run("", "erase", "nl/rtm", "--key", "erased"); result.ExitCode != 0 {
-		err = errors.New(result.Stderr)
-	}
-	testutil.ExpectFailure(t, "0 events matched", err)
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
+	waitForErasureInQuarantine(t, cluster, "erased-payload")
+	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
+	cluster.MustRun("", "status", "--wait")
+	cluster.Run("", "erase", "nl/rtm", "--key", "unknown").RequireExitCode(t, 3)
 }

@@ -8,8 +8,10 @@
 
 **Fix.** After any epoch, it also covers them while a replica's node reports `records_quarantined`, or does not answer. A node reports that before it answers `recover`: with only the periodic check, an immediate `erase` was still refused.
 
-**Open: feature level 1.** A recovery there records no epoch. Asking the replicas of every shard that has existed at that level would let any silent node delay ordinary erasures, and was not attempted.
+**At feature level 1** a recovery records no epoch. So the replicas of every shard that has existed at that level are asked too, concurrently. There only a report counts:
+with no sign of a recovery, counting a silent node would turn each mistyped key into a success during any outage. While the node with the quarantine is down, `erase` therefore still exits with 3 for such a key.
 
-**Tests.** `TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine`. `TestEraseCoversAKeyThatOnlyTheQuarantineHasAtFeatureLevel1` is an expected failure.
+**Tests.** `TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine` and `TestEraseCoversAKeyThatOnlyTheQuarantineHasAtFeatureLevel1`.
 
 **Cost.** In a shard with an epoch, a key without events waits up to 5 s for a silent replica, and is then erased with a warning instead of exit code 3.
+In a shard that has existed at level 1, it costs a status request to each replica, and the same wait for a paused one.
