@@ -32,6 +32,8 @@ type ErasedHold struct {
 	Time     time.Time
 	// isOfContents reports that the erasure can change which contents have the hold.
 	isOfContents bool
+	// cause is 0 if the whole erasure changes the hold by itself.
+	cause rules.CombinationCause
 }
 
 // String describes the hold for people.
@@ -45,13 +47,21 @@ func (h ErasedHold) String() string {
 
 // DescribeChange says what the erasure does to the hold. It begins with a verb in the infinitive.
 func (h ErasedHold) DescribeChange() string {
-	switch {
-	case h.IsAdded:
-		return fmt.Sprintf("put a key under %s", h)
-	case h.isOfContents:
-		return fmt.Sprintf("change which contents have %s", h)
+	change := fmt.Sprintf("remove %s", h)
+	if h.IsAdded {
+		change = fmt.Sprintf("put a key under %s", h)
+	} else if h.isOfContents {
+		change = fmt.Sprintf("change which contents have %s", h)
 	}
-	return fmt.Sprintf("remove %s", h)
+	switch h.cause {
+	case rules.SavedInPart:
+		return change + " if only some of its tombstones were saved (separate erasures, with the packings first, may be safe)"
+	case rules.ConcurrentErasure:
+		return change + " together with a concurrent erasure (the replicas prevent that only within one shard, from feature level 4)"
+	case rules.TooManyParts:
+		return fmt.Sprintf("possibly change which keys have %s if it were saved in part or beside another erasure (a key has too many packings and unpackings to exclude that)", h)
+	}
+	return change
 }
 
 // holdCheck finds the holds that one erasure changes, by the rules of the custody view. It keeps the histories that it has read, so a
@@ -69,8 +79,10 @@ type holdCheck struct {
 	// coveredShards has each shard that a query merges with one of namedShards. It is nil until a target can change a hold.
 	coveredShards []entry.ShardName
 	predecessors  map[entry.ShardName]entry.ShardName
-	// supportsConditions is indexed by country.
-	supportsConditions map[string]bool
+	// featureLevels is indexed by country.
+	featureLevels map[string]entry.FeatureLevel
+	// hasChecked reports that findChangedHolds has returned, so that tombstones may be saved.
+	hasChecked bool
 	// usesCachedRegistry has the countries whose registry has not answered, so that only one check waits for it.
 	usesCachedRegistry map[string]bool
 	holdHistories
@@ -97,17 +109,18 @@ type holdReport struct {
 	holds []ErasedHold
 	// dependencies maps each target that can change a hold, without its key, to the normalized keys that decide that.
 	dependencies map[shardTarget][]string
-	// watchesTombstones has those targets that, together with a concurrent erasure, can change a hold that is not removable.
+	// watchesTombstones has those targets that, together with a concurrent erasure, can change a hold, even one that is opened later.
 	watchesTombstones map[shardTarget]bool
 	// positions has, for each shard that was read, a position that holds reflects.
 	positions map[entry.ShardName]uint64
 }
 
 func (c *Client) newHoldCheck(shards []entry.ShardName, removable RemovableHolds) *holdCheck {
-	return &holdCheck{client: c, removable: removable, namedShards: shards, supportsConditions: map[string]bool{}, usesCachedRegistry: map[string]bool{}, holdHistories: newHoldHistories(c)}
+	return &holdCheck{client: c, removable: removable, namedShards: shards, featureLevels: map[string]entry.FeatureLevel{}, usesCachedRegistry: map[string]bool{}, holdHistories: newHoldHistories(c)}
 }
 
-// findChangedHolds adds targets to the erasure, and returns the holds of their keys that the whole erasure changes.
+// findChangedHolds adds targets to the erasure, and returns the holds of their keys that the whole erasure changes. Unless their tombstone is saved,
+// it also returns the unnamed ones that a part of it can change, or the erasure together with one that no condition notices.
 // savedPositions has the position of their tombstone if that is saved. Other shards are read up to their confirmed heads.
 func (h *holdCheck) findChangedHolds(ctx context.Context, targets []shardTarget, savedPositions map[entry.ShardName]uint64) (report holdReport, _ error) {
 	h.mutex.Lock()
@@ -115,6 +128,7 @@ func (h *holdCheck) findChangedHolds(ctx context.Context, targets []shardTarget,
 	if h.err == nil {
 		report, h.err = h.compareHolds(ctx, targets, savedPositions)
 	}
+	h.hasChecked = true
 	return report, h.err
 }
 
@@ -129,29 +143,35 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 		return report, err
 	}
 	comparison := &rules.ErasureComparison{Histories: h.histories, Predecessors: h.predecessors}
+	var combinations map[string]rules.ErasureParts
 	// Each round reads one more level of containers.
-	for isRead, isHeld := map[string]bool{}, map[string]bool{}; ; {
+	for isRead := map[string]bool{}; ; {
 		var unread []string
-		// hasHeldOwner is a cache, since a key can have many targets.
-		hasHeldOwner := map[rules.RowAddress]bool{}
+		// These are caches too, since a key can have many targets.
+		dependsOnErasures := map[rules.RowAddress]bool{}
+		combinations = map[string]rules.ErasureParts{}
 		for _, target := range deciding {
 			// The key of a row whose events are all erased is known only once a query of that key has found the row.
-			if link := h.getRow(target).link; link != "" {
-				dependencies := []string{link}
-				if isRead[link] {
-					dependencies = comparison.ListDependencies(link)
-				}
-				address := rules.RowAddress{Shard: target.shard, Key: link}
-				if _, isCached := hasHeldOwner[address]; isRead[link] && !isCached {
-					owners := comparison.ListRemainingOwners(link, target.shard)
-					hasHeldOwner[address] = slices.ContainsFunc(owners, func(key string) bool { return isHeld[key] })
-					unread = append(unread, slices.DeleteFunc(owners, func(key string) bool { return isRead[key] })...)
-				}
-				report.dependencies[target], report.watchesTombstones[target] = dependencies, hasHeldOwner[address]
-				unread = append(unread, slices.DeleteFunc(slices.Clone(dependencies), func(key string) bool { return isRead[key] })...)
+			link := h.getRow(target).link
+			if link == "" {
+				continue
+			} else if !isRead[link] {
+				unread = append(unread, link)
+				continue
 			}
+			address := rules.RowAddress{Shard: target.shard, Key: link}
+			if _, isCached := dependsOnErasures[address]; !isCached {
+				dependsOnErasures[address] = comparison.DependsOnErasures(link, target.shard)
+			}
+			if _, isCached := combinations[link]; !isCached {
+				if combinations[link] = h.listParts(comparison, link, savedPositions != nil); combinations[link].HasCombinations() {
+					unread = append(unread, comparison.ListPossibleOwners(link)...)
+				}
+			}
+			report.dependencies[target], report.watchesTombstones[target] = comparison.ListDependencies(link), dependsOnErasures[address]
+			unread = append(unread, report.dependencies[target]...)
 		}
-		if len(unread) == 0 {
+		if unread = slices.DeleteFunc(unread, func(key string) bool { return isRead[key] }); len(unread) == 0 {
 			break
 		}
 		unread = slices.Compact(slices.Sorted(slices.Values(unread)))
@@ -160,23 +180,40 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 		}
 		for _, key := range unread {
 			isRead[key] = true
-			isHeld[key] = slices.ContainsFunc(h.histories[key], func(history *rules.History) bool {
-				return slices.ContainsFunc(history.ListOpenHolds(), func(hold rules.Hold) bool { return !h.removable.namesHold(hold.Name) })
-			})
 		}
 		comparison = &rules.ErasureComparison{Histories: h.histories, Predecessors: h.predecessors}
 	}
-	report.holds = h.listOpenHolds(ctx, comparison, deciding, report.positions)
+	report.holds = h.listOpenHolds(ctx, comparison, deciding, combinations, report.positions)
 	return report, nil
 }
 
-// findCoveredShards sets coveredShards and predecessors. Each check calls it, since a port can open during an erasure.
+// listParts returns the parts of the erasures of link whose combinations must change no hold.
+// There are none once a planned one may be saved, since a refusal would then leave the erasure saved in part.
+func (h *holdCheck) listParts(comparison *rules.ErasureComparison, link string, isSaved bool) rules.ErasureParts {
+	if isSaved || h.removable.hasAll() {
+		return rules.ErasureParts{}
+	}
+	parts := comparison.ListParts(link, func(shard entry.ShardName) bool {
+		return h.featureLevels[shard.GetCountry()] >= entry.FeatureLevelProvedFacts
+	})
+	if h.hasChecked && !parts.IsAtomic() {
+		return rules.ErasureParts{}
+	}
+	return parts
+}
+
+// findCoveredShards sets coveredShards, predecessors and featureLevels. Each check calls it, since a port can open during an erasure.
 func (h *holdCheck) findCoveredShards(ctx context.Context) error {
 	shards, predecessors := slices.Clone(h.namedShards), map[entry.ShardName]entry.ShardName{}
 	for _, named := range h.namedShards {
 		state, err := h.client.GetCachedRegistry(ctx, named.GetCountry())
 		if err != nil {
 			return err
+		}
+		if !h.removable.hasAll() {
+			if _, err := h.fetchFeatureLevel(ctx, named.GetCountry()); err != nil {
+				return err
+			}
 		}
 		// A port may be newer than the cached registry. An unavailable registry must not prevent an erasure.
 		if string(named) == named.GetCountry() && !h.usesCachedRegistry[named.GetCountry()] {
@@ -197,9 +234,9 @@ func (h *holdCheck) findCoveredShards(ctx context.Context) error {
 
 // listOpenHolds returns the changed holds of the keys of targets, without those that another row has released in each query that changes.
 // A hold whose release cannot be searched counts as open.
-func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.ErasureComparison, targets []shardTarget, positions map[entry.ShardName]uint64) (holds []ErasedHold) {
+func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.ErasureComparison, targets []shardTarget, combinations map[string]rules.ErasureParts, positions map[entry.ShardName]uint64) (holds []ErasedHold) {
 	type resolution struct {
-		owner        *rules.History
+		owner        rowAddress
 		name         string
 		position     uint64
 		queriedShard entry.ShardName
@@ -207,7 +244,7 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 	// isUnreleased caches the results of isOpen, since the contents of a container share its holds.
 	isUnreleased, isCompared := map[resolution]bool{}, map[string]bool{}
 	isOpen := func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
-		id := resolution{change.Owner, change.Hold.Name, change.Hold.Position, queriedShard}
+		id := resolution{rowAddress{change.Owner.Shard, change.Owner.KeyHash}, change.Hold.Name, change.Hold.Position, queriedShard}
 		if _, isResolved := isUnreleased[id]; !isResolved && change.Hold.Key != "" {
 			bounds := map[entry.ShardName]Query{}
 			for _, shard := range h.coveredShards {
@@ -220,20 +257,30 @@ func (h *holdCheck) listOpenHolds(ctx context.Context, comparison *rules.Erasure
 		}
 		return change.Hold.Key == "" || isUnreleased[id]
 	}
+	isUnnamed := func(change rules.ChangedHold) bool { return !h.removable.namesHold(change.Hold.Name) }
 	for _, target := range targets {
 		row := h.getRow(target)
 		var changes []rules.ChangedHold
+		var cause rules.CombinationCause
 		if row.link == "" {
 			changes = (&rules.ErasureComparison{Histories: map[string][]*rules.History{"": {&row.History}}}).ListChangedHolds("", isOpen)
 		} else if !isCompared[row.link] {
 			changes, isCompared[row.link] = comparison.ListChangedHolds(row.link, isOpen), true
+			if parts := combinations[row.link]; parts.HasCombinations() && !slices.ContainsFunc(changes, isUnnamed) {
+				combined, combinedCause := comparison.ListCombinedChanges(parts, func(change rules.ChangedHold, queriedShard entry.ShardName) bool {
+					return isUnnamed(change) && isOpen(change, queriedShard)
+				})
+				if len(combined) != 0 {
+					changes, cause = combined, combinedCause
+				}
+			}
 		}
 		for _, change := range changes {
 			hold := change.Hold
 			erased := ErasedHold{
 				Target: target.Target, TargetShard: target.shard, Name: hold.Name, IsAdded: change.IsAdded, isOfContents: change.IsOfContents,
 				IsInherited: change.IsOfContents || epcis.NormalizeIdentifier(hold.Key) != row.link,
-				Key:         hold.Key, Shard: hold.Shard, Position: hold.Position, Time: hold.Time,
+				Key:         hold.Key, Shard: hold.Shard, Position: hold.Position, Time: hold.Time, cause: cause,
 			}
 			if wholeKey := (entry.Target{KeyHash: change.Owner.KeyHash}); !erased.IsInherited && change.Owner.IsPlanned(wholeKey) {
 				erased.Target, erased.TargetShard = wholeKey, hold.Shard

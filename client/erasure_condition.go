@@ -101,17 +101,12 @@ func isFullCondition(condition *entry.ErasureCondition) bool {
 	return condition != nil && len(condition.WatchedKeyHashes) == entry.MaxWatchedKeys
 }
 
-// isConditional is supportsErasureConditions, with one answer for the whole erasure.
-func (h *holdCheck) isConditional(ctx context.Context, shard entry.ShardName) (_ bool, err error) {
+// isConditional reports whether the replicas of shard evaluate conditions.
+func (h *holdCheck) isConditional(ctx context.Context, shard entry.ShardName) (bool, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isConditional, isKnown := h.supportsConditions[shard.GetCountry()]
-	if !isKnown {
-		if isConditional, err = h.client.supportsErasureConditions(ctx, shard); err == nil {
-			h.supportsConditions[shard.GetCountry()] = isConditional
-		}
-	}
-	return isConditional, err
+	level, err := h.fetchFeatureLevel(ctx, shard.GetCountry())
+	return level >= entry.FeatureLevelRecordedFacts, err
 }
 
 // listUncoveredTargets returns the targets of tombstone whose holds can change without a failure of its condition:
@@ -162,18 +157,23 @@ func (h *holdCheck) countUnreadEvents(shard entry.ShardName, targets []entry.Tar
 	return unreadCount
 }
 
-// supportsErasureConditions uses the cached feature level if the registry is unavailable, which must not prevent an erasure.
-func (c *Client) supportsErasureConditions(ctx context.Context, shard entry.ShardName) (bool, error) {
-	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
+// fetchFeatureLevel has one answer for the whole erasure. It uses the cached registry if the current one is unavailable,
+// which must not prevent an erasure. The caller holds h.mutex.
+func (h *holdCheck) fetchFeatureLevel(ctx context.Context, country string) (entry.FeatureLevel, error) {
+	if level, isKnown := h.featureLevels[country]; isKnown {
+		return level, nil
+	}
+	state, err := h.client.GetCachedRegistry(ctx, country)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	if state.GetFeatureLevel() < entry.FeatureLevelRecordedFacts {
-		if current, err := c.GetRegistry(ctx, shard.GetCountry()); err == nil {
+		if current, err := h.client.GetRegistry(ctx, country); err == nil {
 			state = current
 		}
 	}
-	return state.GetFeatureLevel() >= entry.FeatureLevelRecordedFacts, nil
+	h.featureLevels[country] = state.GetFeatureLevel()
+	return state.GetFeatureLevel(), nil
 }
 
 func getErasureCondition(content *entry.Entry) *entry.ErasureCondition {

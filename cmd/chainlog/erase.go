@@ -174,7 +174,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 	case entry.CodeUnsafeChange:
 		return tally.getError("Have each hold released or name it with --remove-hold TYPE, and run the command again.")
 	case entry.CodeConditionFailed:
-		return tally.getError("A key received an event after every check. Stop its writer, or skip the check with --remove-hold all.")
+		return tally.getError("A key received an event, or the shard another tombstone, after every check. Stop that writer or wait for that erasure, or skip the check with --remove-hold all.")
 	}
 	return tally.getError("Once the cause is fixed, run the command again.")
 }

@@ -65,24 +65,39 @@ func TestTwoErasuresPutNoKeyUnderAHoldThatIsOpenedBetweenTheirChecks(t *testing.
 	earlierPlan := planErasure(0)
 	cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
 	testutil.RequireNoError(t, cluster.Client.AppendErasure(t.Context(), planErasure(1))[0].Err)
-	var failure error
-	if result := cluster.Client.AppendErasure(t.Context(), earlierPlan)[0]; result.Outcome == client.Saved {
-		failure = errors.New("both unpackings are erased")
+	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), earlierPlan)[0].Err)
+}
+
+// submitErasuresBeforeAHold submits the erasures of both unpackings of planUnpackingErasures, and opens a hold of the tote after both checks.
+// It returns the result of the erasure that is sent last.
+func submitErasuresBeforeAHold(t *testing.T, level entry.FeatureLevel) (client.Result, error) {
+	t.Helper()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: level}), t.Context()
+	planErasure := planUnpackingErasures(t, cluster)
+	first, last := signProposal(t, cluster, planErasure(0).Tombstones), signProposal(t, cluster, planErasure(1).Tombstones)
+	results, err := cluster.Client.SubmitCheckedProposal(ctx, last, nil, func() []client.Result {
+		testutil.RequireNoError(t, testutil.Must(cluster.Client.SubmitCheckedProposal(ctx, first, nil, func() []client.Result {
+			cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+			return cluster.Client.SubmitProposal(ctx, first)
+		}))[0].Err)
+		return cluster.Client.SubmitProposal(ctx, last)
+	})
+	return results[0], err
+}
+
+func TestTwoErasuresPutNoKeyUnderAHoldThatFollowsBothChecks(t *testing.T) {
+	t.Parallel()
+	result, err := submitErasuresBeforeAHold(t, entry.LatestFeatureLevel)
+	if requireHoldRefusal(t, err); result.Outcome == client.Saved {
+		t.Errorf("Outcome = %s and err = %v, expected a refusal", result.Outcome, err)
 	}
-	testutil.ExpectFailure(t, "both unpackings are erased", failure)
 }
 
 func TestHoldThatTwoErasuresAddIsReportedBeforeFeatureLevel4(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelPrunedCreator}), t.Context()
-	cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
-	planErasure := planUnpackingErasures(t, cluster)
-	proposal := signProposal(t, cluster, planErasure(0).Tombstones)
-	_, err := cluster.Client.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result {
-		testutil.RequireNoError(t, cluster.Client.AppendErasure(ctx, planErasure(1))[0].Err)
-		return cluster.Client.SubmitProposal(ctx, proposal)
-	})
+	_, err := submitErasuresBeforeAHold(t, entry.FeatureLevelPrunedCreator)
 	requireHoldRefusal(t, err)
+	testutil.ExpectFailure(t, "is saved, but concurrent events made it put a key under", err)
 }
 
 func signProposal(t *testing.T, cluster *harness.Cluster, tombstones []entry.Entry) *client.Proposal {
@@ -97,10 +112,9 @@ func signProposal(t *testing.T, cluster *harness.Cluster, tombstones []entry.Ent
 	return proposal
 }
 
-// submitBesideAnErasure submits the erasure of one of the two packings of an item in a held tote. The other is erased after the first check.
-func submitBesideAnErasure(t *testing.T, level entry.FeatureLevel) (client.Result, error) {
-	t.Helper()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: level}), t.Context()
+func TestTombstoneIsRefusedForAnErasureThatFollowsItsCheck(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{}), t.Context()
 	cluster.MustRun(formatEvent("tote", "customs_hold.vet")+formatAggregation("ADD", 2001, "", "tote", "item")+formatAggregation("OBSERVE", 2002, "", "tote", "item"), "append", "nl/rtm")
 	packings := listRecords(t, cluster, client.Query{Key: []byte("item")})
 	tombstones := testutil.Must(cluster.Client.PlanEventErasure(ctx, portShard, packings[0].Position, 0))
@@ -109,22 +123,59 @@ func submitBesideAnErasure(t *testing.T, level entry.FeatureLevel) (client.Resul
 		cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(packings[1].Position))
 		return cluster.Client.SubmitProposal(ctx, proposal)
 	})
-	return results[0], err
-}
-
-func TestTombstoneIsRefusedForAnErasureThatFollowsItsCheck(t *testing.T) {
-	t.Parallel()
-	result, err := submitBesideAnErasure(t, entry.LatestFeatureLevel)
-	if requireHoldRefusal(t, err); result.Outcome == client.Saved || strings.Contains(err.Error(), "is saved") {
-		t.Errorf("Outcome = %s and err = %v, expected a refusal", result.Outcome, err)
+	if requireHoldRefusal(t, err); results[0].Outcome == client.Saved || strings.Contains(err.Error(), "is saved") {
+		t.Errorf("Outcome = %s and err = %v, expected a refusal", results[0].Outcome, err)
 	}
 }
 
-func TestErasureThatFollowsACheckIsReportedBeforeFeatureLevel4(t *testing.T) {
+// requireErasureRefusal runs erase with arguments, and expects a refusal for customs_hold.vet that has reason.
+func requireErasureRefusal(t *testing.T, cluster *harness.Cluster, reason string, arguments ...string) {
+	t.Helper()
+	result := cluster.Run("", append([]string{"erase"}, arguments...)...)
+	if result.ExitCode != 3 || !strings.Contains(result.Stderr, "customs_hold.vet") || !strings.Contains(result.Stderr, reason) || !strings.Contains(result.Stderr, "Nothing was erased") {
+		t.Fatalf("expected a refusal with the hold and %q: %s", reason, result)
+	}
+}
+
+func TestErasureThatAConcurrentOneWouldMakeHarmfulIsRefusedBeforeFeatureLevel4(t *testing.T) {
 	t.Parallel()
-	_, err := submitBesideAnErasure(t, entry.FeatureLevelPrunedCreator)
-	requireHoldRefusal(t, err)
-	testutil.ExpectFailure(t, "is saved, but concurrent events made it remove", err)
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelPrunedCreator, NodeCount: 1, ReplicaCount: 1})
+	appendActions := func(key, parent string, actions ...string) (positions []string) {
+		for index, action := range actions {
+			cluster.MustRun(formatAggregation(action, 2001+index, "", parent, key), "append", "nl/rtm")
+		}
+		for _, record := range listRecords(t, cluster, client.Query{Key: []byte(key)}) {
+			positions = append(positions, fmt.Sprint(record.Position))
+		}
+		return positions
+	}
+	cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	packed := appendActions("packed", "tote", "ADD", "OBSERVE")
+	requireErasureRefusal(t, cluster, "concurrent erasure", "nl/rtm", "--position", packed[0])
+	cluster.MustRun("", "erase", "nl/rtm", "--position", packed[0], "--remove-hold", "customs_hold.vet")
+	requireErasureRefusal(t, cluster, "concurrent erasure", "nl/rtm", "--position", appendActions("unpacked", "tote", "ADD", "DELETE", "DELETE")[1])
+	manyPackings := slices.Repeat([]string{"OBSERVE"}, 9)
+	requireErasureRefusal(t, cluster, "too many", "nl/rtm", "--position", appendActions("observed", "tote", manyPackings...)[0])
+
+	// No concurrent erasure makes these harmful.
+	cluster.MustRun("", "erase", "nl/rtm", "--position", appendActions("departed", "tote", "ADD", "DELETE")[0])
+	cluster.MustRun("", "erase", "nl/rtm", "--position", appendActions("free", "crate", manyPackings...)[0])
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "unpacked")
+}
+
+func TestErasureThatAConcurrentOneInAnotherShardWouldMakeHarmfulIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun(formatAggregation("ADD", 2001, "", "tote", "item")+formatAggregation("ADD", 2001, "", "crate", "free"), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatAggregation("OBSERVE", 2002, "", "tote", "item")+formatAggregation("OBSERVE", 2002, "", "crate", "free")+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	position := listRecords(t, cluster, client.Query{Key: []byte("item")})[0].Position
+	requireErasureRefusal(t, cluster, "concurrent erasure", "nl", "--key", "item")
+	requireErasureRefusal(t, cluster, "concurrent erasure", "nl/rtm", "--port-only", "--key", "item")
+	requireErasureRefusal(t, cluster, "concurrent erasure", "nl/rtm", "--position", fmt.Sprint(position))
+	cluster.MustRun("", "erase", "nl/rtm", "--port-only", "--key", "free")
+	cluster.MustRun(formatEvent("tote", "customs_release.vet"), "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl", "--key", "item")
 }
 
 func TestBulkErasureBesideAHoldFailsNoConditionOfItsOwn(t *testing.T) {

@@ -161,7 +161,12 @@ type erasureCounts map[[2]bool]int
 // eraseRandomTargets saves a random erasure, also if the check refuses it.
 func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName, counts erasureCounts) {
 	ctx, request := s.t.Context(), s.drawRequest(shards)
-	before := s.listHolds(v, shards)
+	listUnnamedHolds := func() map[string]string {
+		holds := s.listHolds(v, shards)
+		maps.DeleteFunc(holds, func(_, eventType string) bool { return slices.Contains(request.RemovableHolds, eventType) })
+		return holds
+	}
+	before, isChanged := listUnnamedHolds(), false
 	plans, refusal := v.GetClient().PlanErasureRequest(ctx, request)
 	if refusal != nil {
 		testutil.RequireCode(s.t, refusal, entry.CodeUnsafeChange)
@@ -175,15 +180,13 @@ func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName
 				s.t.Fatalf("Err = %v and CheckErr = %v without a concurrent event, after\n%s", result.Err, result.CheckErr, strings.Join(s.steps, "\n"))
 			}
 		}
+		// The erasure can be interrupted after any shard.
+		after := listUnnamedHolds()
+		if isChanged = isChanged || !maps.Equal(before, after); refusal == nil && isChanged {
+			s.t.Fatalf("an accepted erasure changed the holds from\n%v to\n%v in %s, after\n%s", before, after, plans[index].Shard, strings.Join(s.steps, "\n"))
+		}
 	}
-	after := s.listHolds(v, shards)
-	for _, holds := range []map[string]string{before, after} {
-		maps.DeleteFunc(holds, func(_, eventType string) bool { return slices.Contains(request.RemovableHolds, eventType) })
-	}
-	isChanged := !maps.Equal(before, after)
-	if counts[[2]bool{refusal != nil, isChanged}]++; refusal == nil && isChanged {
-		s.t.Fatalf("an accepted erasure changed the holds from\n%v to\n%v, after\n%s", before, after, strings.Join(s.steps, "\n"))
-	}
+	counts[[2]bool{refusal != nil, isChanged}]++
 }
 
 func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 // saveFirstTombstone logs an item's unpacking from a held tote, events, and then the item's earlier packing. It plans the erasure of all
-// events of "item" and "other", and saves only the first tombstone. It fails if the item then has the hold.
+// events of "item" and "other", and saves only the first tombstone. It fails if that plan is refused, or if the item then has the hold.
 func saveFirstTombstone(t *testing.T, events string) error {
 	t.Helper()
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
@@ -27,7 +27,11 @@ func saveFirstTombstone(t *testing.T, events string) error {
 			}
 		}
 	}
-	plan := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), request))[0]
+	plans, err := cluster.Client.PlanErasureRequest(t.Context(), request)
+	if err != nil {
+		return err
+	}
+	plan := plans[0]
 	if len(plan.Tombstones) < 2 {
 		t.Fatalf("the plan has %d tombstones, expected several", len(plan.Tombstones))
 	}
@@ -54,5 +58,35 @@ func TestErasureOfOverOneTombstoneOfAKeysPackingsChangesNoHoldInPart(t *testing.
 	for index := range entry.MaxTargets - 1 {
 		unpackings.WriteString(formatAggregation("DELETE", 2002, fmt.Sprintf(`,"eventID":"urn:%d"`, index), "tote", "item"))
 	}
-	testutil.ExpectFailure(t, "puts the item under the hold", saveFirstTombstone(t, unpackings.String()))
+	requireHoldRefusal(t, saveFirstTombstone(t, unpackings.String()))
+}
+
+func TestErasureThatOneShardsTombstoneWouldMakeHarmfulIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	formatEvents := func(action string, year int) string {
+		return formatAggregation(action, year, "", "tote", "item") + formatAggregation(action, year, "", "crate", "free")
+	}
+	formatTrip := func(year int) string {
+		return formatAggregation("ADD", year, "", "tote", "returning") + formatAggregation("DELETE", year+1, "", "tote", "returning")
+	}
+	cluster.MustRun(formatEvents("ADD", 2001)+formatTrip(2001), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatEvents("DELETE", 2002)+formatTrip(2003)+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	requireErasureRefusal(t, cluster, "only some of its tombstones", "nl/*", "--key", "item")
+	cluster.MustRun("", "erase", "nl/*", "--key", "free", "--key", "returning")
+	// This order is the advice of the refusal.
+	cluster.MustRun("", "erase", "nl", "--key", "item")
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "item")
+}
+
+func TestErasureThatOneSpellingsTombstoneWouldMakeHarmfulIsRefused(t *testing.T) {
+	t.Parallel()
+	const link, urn = "https://id.gs1.org/00/195212340000000010", "urn:epc:id:sscc:9521234.1000000001"
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
+	packing := newPackingEvent(urn, urn, "tote")
+	cluster.AppendVerbatim(portShard, entry.NewEvent(packing.Type, packing.Key, packing.Payload))
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun(formatAggregation("DELETE", 2027, "", "tote", link)+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	requireErasureRefusal(t, cluster, "only some of its tombstones", "nl/rtm", "--key", link)
 }

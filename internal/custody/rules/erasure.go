@@ -144,18 +144,10 @@ func (c *ErasureComparison) ListDependencies(key string) []string {
 	return c.addAncestors([]string{key})
 }
 
-// ListRemainingOwners returns the keys whose holds a further erasure in shard, after the planned one, can give to or take from key or its contents.
-// It is empty if shard keeps no packing or unpacking of key. The result is complete once Histories has all of them.
-func (c *ErasureComparison) ListRemainingOwners(key string, shard entry.ShardName) []string {
-	if !slices.ContainsFunc(c.Histories[key], func(history *History) bool { return history.Shard == shard && history.keepsPackingEvent() }) {
-		return nil
-	}
-	var keys []string
-	for _, history := range c.Histories[key] {
-		keys = append(keys, history.listRemainingOwners(key)...)
-	}
-	slices.Sort(keys)
-	return c.addAncestors(slices.Compact(keys))
+// DependsOnErasures reports whether a further erasure in shard, after the planned one, can change which containers key or its contents are in.
+func (c *ErasureComparison) DependsOnErasures(key string, shard entry.ShardName) bool {
+	return slices.ContainsFunc(c.Histories[key], (*History).keepsPackingOrEmptying) &&
+		slices.ContainsFunc(c.Histories[key], func(history *History) bool { return history.Shard == shard && len(history.listLinkTargets(false)) != 0 })
 }
 
 // addAncestors appends to the distinct keys their listPossibleParents, recursively.

@@ -121,25 +121,15 @@ func (h *History) isCovered(event *Event) bool {
 	return event.Position < h.getKeyErasure() || h.IsPlanned(entry.Target{KeyHash: h.KeyHash, Position: event.Position, Index: event.Index})
 }
 
-// keepsPackingEvent reports whether the planned erasure leaves a part of a packing or unpacking, or its error declaration.
-func (h *History) keepsPackingEvent() bool {
-	return slices.ContainsFunc(h.events, func(event Event) bool { return !h.isCovered(&event) && isPackingEvent(&event) })
-}
-
-// listRemainingOwners returns the parent of each packing that the planned erasure leaves, even if that is ended or withdrawn.
-// For a remaining emptying, it returns link, which is the normalized key.
-func (h *History) listRemainingOwners(link string) (keys []string) {
-	for _, event := range h.events {
+// keepsPackingOrEmptying reports whether the planned erasure leaves a packing of the key, even an ended or withdrawn one, or an emptying.
+func (h *History) keepsPackingOrEmptying() bool {
+	return slices.ContainsFunc(h.events, func(event Event) bool {
 		if h.isCovered(&event) {
-			continue
+			return false
 		}
-		if facts, _ := epcis.ParseFacts(event.Key, event.Payload); facts.UnpacksAll {
-			keys = append(keys, link)
-		} else if facts.Packing == epcis.Packed {
-			keys = append(keys, facts.Container)
-		}
-	}
-	return keys
+		facts, _ := epcis.ParseFacts(event.Key, event.Payload)
+		return facts.Packing == epcis.Packed || facts.UnpacksAll
+	})
 }
 
 // getKeyErasure returns the position of the planned erasure of the whole key, or 0.
