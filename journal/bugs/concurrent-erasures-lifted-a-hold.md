@@ -23,6 +23,7 @@ By induction, no order of accepted erasures then changes a hold. Of a pair, only
 Rejected: refusing whenever any former container has a hold. Containers are reused, so bulk erasures would routinely need `--remove-hold`, which also disables the real check. That rule remains only above 8 parts, where the subsets are too many.
 
 **Tests.** `TestErasureThatAConcurrentOneWouldMakeHarmfulIsRefusedBeforeFeatureLevel4` and `TestErasureThatAConcurrentOneInAnotherShardWouldMakeHarmfulIsRefused`.
+`TestNoTwoAcceptedErasuresChangeAHoldTogether` saves random pairs without their conditions, and compares `get`. Before the fix, 6 of 400 histories failed; with it, none of 1,500.
 
 **Cost.** Such an erasure needs `--remove-hold` or a release although no other may run. Together with the [check of partial erasures](partial-erasure-changed-a-hold.md), the property test has 11 refusals that change nothing, beside 60 that do and 275 accepted erasures.
 A key with packings outside the tombstone's condition costs a read of its former containers.

@@ -28,3 +28,6 @@ a hold can come between the two, and the eraser may lack `append`. The only safe
 **Tried: single erasures at level 1.** `erase` took the [last resort](busy-container-erasure-keeps-links.md) for each whole key, and `submit` refused such a tombstone. The expected failure then no longer occurred, because `submit` sent nothing.
 Three other tests got that refusal in place of the hold's name. The root keys could erase no key at level 1, and nobody a container, a key with an erased event, or one that only a lost node has, except with `--remove-hold all`, which checks nothing.
 Each other key would cost a read of the whole shard. So a reported race would become a routine without any check, and the change was undone.
+
+**Rejected: a refusal beforehand.** It [works for two erasures](concurrent-erasures-lifted-a-hold.md), because the hold is known at the check. Here any container can get one afterwards, so it would refuse every packed key of a country with a port,
+and at level 1 every key. Across shards, the resulting state is also that of an erasure just before the hold, which no check forbids; only a reader between the two sees the key under the hold.

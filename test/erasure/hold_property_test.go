@@ -223,6 +223,67 @@ func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
 	}
 }
 
+// eraseTwoRandomTargets plans two random erasures, and saves both without their conditions. It reports whether the check has accepted two.
+func (s *holdScenario) eraseTwoRandomTargets(v *view.View, shards []entry.ShardName) bool {
+	var plans []client.ErasurePlan
+	ctx, acceptedCount := s.t.Context(), 0
+	for attempt := 0; attempt < 6 && acceptedCount < 2; attempt++ {
+		request := s.drawRequest(shards)
+		request.RemovableHolds = nil
+		if accepted, err := v.GetClient().PlanErasureRequest(ctx, request); err == nil {
+			plans, acceptedCount = append(plans, accepted...), acceptedCount+1
+		} else {
+			testutil.RequireCode(s.t, err, entry.CodeUnsafeChange)
+			s.steps[len(s.steps)-1] += " (refused)"
+		}
+	}
+	before := s.listHolds(v, shards)
+	for _, plan := range plans {
+		for _, result := range v.GetClient().AppendEntries(ctx, plan.Shard, entry.NewTombstones(plan.Targets)...) {
+			testutil.RequireNoError(s.t, result.Err)
+		}
+	}
+	if after := s.listHolds(v, shards); !maps.Equal(before, after) {
+		s.t.Errorf("two accepted erasures changed the holds from\n%v to\n%v, after\n%s", before, after, strings.Join(s.steps, "\n"))
+	}
+	return acceptedCount == 2 && len(before) != 0
+}
+
+func TestNoTwoAcceptedErasuresChangeAHoldTogether(t *testing.T) {
+	t.Parallel()
+	const seed, scenarioCount = 1, 60
+	options := devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelPrunedCreator, NodeCount: 1, ReplicaCount: 1}
+	cluster, ctx, shards := harness.StartCluster(t, options), t.Context(), []entry.ShardName{countryShard, portShard}
+	scenarios, pairCount := make([]*holdScenario, scenarioCount), 0
+	for index := range scenarios {
+		scenarios[index] = newHoldScenario(t, seed, index)
+	}
+	for _, shard := range shards {
+		if shard == portShard {
+			cluster.MustRun("", "shard", "create", string(shard))
+			testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
+		}
+		writer := cluster.Client.NewWriter(shard, client.WriterOptions{})
+		t.Cleanup(writer.Close)
+		for _, s := range scenarios {
+			s.appendEvents(writer, shard, 1+s.random.IntN(4))
+			if shard == portShard {
+				testutil.Must(writer.Append(ctx, entry.Event{Type: holdTypes[0], Key: []byte(s.keys[0])}))
+			}
+		}
+	}
+	v := testutil.Must(view.Open(ctx, cluster.Client, custody.NewDefinition(), shards, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: 5 * time.Minute}))
+	t.Cleanup(func() { _ = v.Close() })
+	for _, s := range scenarios {
+		if s.eraseTwoRandomTargets(v, shards) {
+			pairCount++
+		}
+	}
+	if pairCount < scenarioCount/2 {
+		t.Errorf("%d pairs of erasures were accepted beside a hold, expected %d or more", pairCount, scenarioCount/2)
+	}
+}
+
 func TestNoLaterHoldOfAnErasedBusyKeyReachesItsFormerContents(t *testing.T) {
 	t.Parallel()
 	const seed, scenarioCount, laterHold = 1, 12, "customs_hold.later"
