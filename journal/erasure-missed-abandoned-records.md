@@ -12,4 +12,4 @@
 
 **Cost.** The state has the field `has_foreign_stubs`. The first erasure deletes the replica's snapshots, and each start reads the tombstones again.
 
-**Limits.** `compact` still fails, and names the node, if the replica has set-aside records or an uncommitted event of an erased key. `erase` refuses a key that only the abandoned records have. `TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica` shows the last two as expected failures.
+Later fixes cover [uncommitted events](bugs/former-replica-kept-uncommitted-events.md) and [a key that only the abandoned records have](bugs/erase-refused-an-abandoned-key.md).

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -19,6 +20,8 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 	t.Parallel()
 	f := startMoveFixture(t)
 	f.MustRun(`{"key":"abandoned","type":"scanned","payload":"`+abandonedPayload+`"}`, "append", "nl/rtm")
+	const keptPayload, committedPayload = `"MARKER-kept"`, `"MARKER-committed"`
+	f.MustRun(`{"key":"committed","type":"scanned","payload":`+committedPayload+`}`, "append", "nl/rtm")
 	var uncommittedKey string
 	attemptCount := 0
 	// The leader can resign before the event arrives.
@@ -31,7 +34,8 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 			f.outgoing, f.current = f.current, f.outgoing
 		}
 		uncommittedKey = fmt.Sprint("uncommitted-", attemptCount)
-		request := &api.AppendRequest{Shard: "nl/rtm", Entries: [][]byte{f.SignVerbatim("nl/rtm", entry.NewEvent("scanned", []byte(uncommittedKey), nil))}}
+		request := &api.AppendRequest{Shard: "nl/rtm", Entries: [][]byte{f.SignVerbatim("nl/rtm",
+			entry.NewEvent("scanned", []byte(uncommittedKey), nil), entry.NewEvent("scanned", []byte("kept"), []byte(keptPayload)))}}
 		leader := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
 		f.current.Kill()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -57,18 +61,29 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 	f.MustRun(fmt.Sprintf(`{"key":%q,"type":"scanned"}`, uncommittedKey), "append", "nl/rtm")
 	f.MustRun("", "erase", "nl/rtm", "--key", uncommittedKey)
 	f.MustStart(f.outgoing)
-	const expectedFailure = "has an uncommitted event of an erased key"
+	quarantine := getQuarantinePath(f.outgoing)
 	endpoint := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
-	var err error
 	// Other errors pass once the node has its registry and its peers.
-	harness.WaitUntil(t, "the former replica has a final answer to Compact", func() bool {
-		_, err = transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
-		return err == nil || strings.Contains(err.Error(), expectedFailure)
+	harness.WaitUntil(t, "Compact names the quarantine of the former replica", func() bool {
+		_, err := transport.Call(harness.NewContext(t), transport.NewAdminClient(endpoint.HTTPClient, endpoint.URL).Compact, &api.CompactRequest{Shard: "nl/rtm"})
+		if err == nil {
+			t.Fatal("Compact has succeeded beside abandoned records")
+		} else if strings.Contains(err.Error(), "replace its disk") {
+			t.Fatal(err)
+		}
+		return strings.Contains(err.Error(), quarantine)
 	})
-	if hasFileWithText(t, f.outgoing.DataDirectory, abandonedPayload) {
-		t.Error("the former replica keeps the event of a key that only its abandoned records have")
+	for _, erased := range []string{abandonedPayload, uncommittedKey} {
+		if hasFileWithText(t, f.outgoing.DataDirectory, erased) {
+			t.Errorf("the former replica keeps %s", erased)
+		}
 	}
-	testutil.ExpectFailure(t, expectedFailure, err)
+	if !hasFileWithText(t, quarantine, keptPayload) || !hasFileWithText(t, quarantine, committedPayload) {
+		t.Error("the quarantine lacks an event that is not erased")
+	}
+	testutil.RequireNoError(t, os.RemoveAll(quarantine))
+	f.MustRun("", "status", "nl/rtm", "--wait")
+	f.MustRun("", "compact", "nl/rtm")
 }
 
 func TestEraseCoversAKeyThatOnlyAFormerReplicaHasAtTheFirstFeatureLevel(t *testing.T) {

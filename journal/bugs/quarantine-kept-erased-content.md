@@ -15,4 +15,7 @@ the current history's erased keys at any position, and its single events up to t
 **Not fixable: a shard that a restored registry lacks.** No tombstone can be appended to it. One in another shard covers only that shard, and does not record whether its command named `'nl/*'`.
 Applying it to the lost shard would delete the only copy of events that nobody has erased. So `compact` fails and names that node, and the end of the second test is expected to fail.
 
+**No fix found: damaged records and copies of a single event.** The damage can be in the key, so nothing shows whose event such a record is. An abandoned event with the key of one that was erased by position may be another event:
+the erased one's payload and salt are gone, and a repeat has another salt, so no commitment can be compared. Either erasure would have to guess, and a wrong guess [destroys a receipt's last copy](../erasure-hit-another-abandoned-event.md). This is an argument; nothing was built.
+
 **Cost.** One throttled read of the quarantined segments in each cycle that has a new tombstone, and after each start.

@@ -14,3 +14,6 @@ A store that does not answer or lacks its marker counts as keeping records, sinc
 
 **Cost.** One file for each store, and one more step on each node to retire a store. Until then the node lists the former store in each `compact` and every quarter of the deadline.
 A node knows only the stores that it has run with since this version.
+
+**Not fixable: a store that was replaced under an earlier release.** Those releases stored a URL only in `node.json`, which the operator has changed. A node whose store was replaced by a copy then has the same disk, configuration and objects as one
+that has always used the copy, so no check can tell them apart, or find the former URL (`TestCompactNamesAStoreThatWasReplacedBeforeNodesRecordedTheirStores`).

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 
 // maxAbandonedTargetCount bounds the targets that one pass over an abandoned replica holds in memory.
 const maxAbandonedTargetCount = 1 << 18
+
+var errMovingToQuarantine = errors.New("it is moving to the quarantine")
 
 // abandonedErasure is the progress of erasure in a former replica with records that a recovery gave up.
 type abandonedErasure struct {
@@ -64,6 +67,9 @@ func (n *Node) eraseAbandoned(ctx context.Context, hosted *hostedShard) (uint64,
 		return 0, errors.New("an earlier erasure is still running")
 	}
 	defer progress.mutex.Unlock()
+	if hosted.needsQuarantine.Load() {
+		return 0, errMovingToQuarantine
+	}
 	logClient, err := n.getLogClient()
 	if err != nil {
 		return 0, err
@@ -125,6 +131,22 @@ func (n *Node) quarantineSalvagedRecords(ctx context.Context, hosted *hostedShar
 	return err
 }
 
+// quarantineFormerReplica copies the unapplied entries of hosted to the quarantine, and requests the move of its records there, which removes its Raft log.
+// No event in that log can be stubbed. The tombstones after keptPosition follow all of its entries. The caller holds hosted.abandoned.mutex.
+func (n *Node) quarantineFormerReplica(ctx context.Context, hosted *hostedShard, keptPosition uint64) error {
+	page, err := hosted.EncodeLoggedEntries(ctx)
+	if err == nil {
+		err = hosted.GetStore().QuarantineEntries(page, keptPosition)
+	}
+	if err != nil {
+		return fmt.Errorf("its write-ahead log has an uncommitted event of an erased key, and was not copied to the quarantine: %w", err)
+	}
+	n.eraseQuarantine(ctx, hosted.GetName())
+	hosted.needsQuarantine.Store(true)
+	n.salvageRequests.Notify()
+	return errMovingToQuarantine
+}
+
 // listIntactSuccessors fails unless a majority of a shard's replicas has its whole history. Until then
 // they may need the former replica's records, and would refuse its stubs.
 func (n *Node) listIntactSuccessors(ctx context.Context, name entry.ShardName) ([]entry.Node, error) {
@@ -153,7 +175,8 @@ func (n *Node) findCommonPosition(ctx context.Context, hosted *hostedShard, maxP
 }
 
 // applyForeignTombstones erases from hosted what the tombstones of query name, except those of its own history.
-// It fails if an event that they erase by position may have a copy at another position of hosted.
+// It fails if an event that they erase by position may have a copy at another position of hosted,
+// or if it has called quarantineFormerReplica for an unapplied event of an erased key.
 func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Client, hosted *hostedShard, query client.Query, getCommonPosition func() uint64) error {
 	store, isUnapplied := hosted.GetStore(), map[entry.KeyHash]bool{}
 	keys, isRunning := hosted.ListUnappliedKeys()
@@ -164,13 +187,12 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 		isUnapplied[entry.HashKey(store.GetShardID(), []byte(key))] = true
 	}
 	var targets []entry.Target
-	var unappliedErr error
+	var hasUnappliedTarget bool
+	var firstForeignPosition uint64
 	// The keys of events that are erased by a position after the common one.
 	erasedKeyHashes := map[entry.KeyHash]struct{}{}
 	eraseTargets := func() error {
-		if slices.ContainsFunc(targets, func(target entry.Target) bool { return isUnapplied[target.KeyHash] }) {
-			unappliedErr = errors.New("its write-ahead log has an uncommitted event of an erased key; replace its disk")
-		}
+		hasUnappliedTarget = hasUnappliedTarget || slices.ContainsFunc(targets, func(target entry.Target) bool { return isUnapplied[target.KeyHash] })
 		// After the common position, a target's position selects another event on the abandoned history.
 		targets = slices.DeleteFunc(targets, func(target entry.Target) bool {
 			isAfterCommonPosition := target.Position != 0 && target.Position > getCommonPosition()
@@ -193,6 +215,7 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 			ownChainHash, err = store.GetChainHash(record.Position)
 		}
 		if err == nil && ownChainHash != record.ChainHash {
+			firstForeignPosition = cmp.Or(firstForeignPosition, record.Position)
 			if targets = append(targets, record.Entry.Tombstone.Targets...); len(targets) >= maxAbandonedTargetCount {
 				err = eraseTargets()
 			}
@@ -201,8 +224,10 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 			return err
 		}
 	}
-	if err := eraseTargets(); err != nil || unappliedErr != nil {
-		return errors.Join(err, unappliedErr)
+	if err := eraseTargets(); err != nil {
+		return err
+	} else if hasUnappliedTarget {
+		return n.quarantineFormerReplica(ctx, hosted, firstForeignPosition-1)
 	}
 	for keyHash := range erasedKeyHashes {
 		if position, err := store.FindLocalBody(keyHash, getCommonPosition()); err != nil {

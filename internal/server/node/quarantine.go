@@ -88,7 +88,7 @@ func (n *Node) isDataReplicaAbandoned(ctx context.Context, hosted *hostedShard) 
 	return contradictionCount > len(replicas)/2
 }
 
-// quarantineShards sets aside the replicas that runAbandonmentChecks has found. applyVersion opens them again, empty.
+// quarantineShards sets aside the replicas that runAbandonmentChecks or quarantineFormerReplica has found. applyVersion opens the present ones again, empty.
 func (f *registryFollower) quarantineShards(ctx context.Context) error {
 	for _, hosted := range f.listShards() {
 		if !hosted.needsQuarantine.Load() {
@@ -119,6 +119,10 @@ func (f *registryFollower) quarantineShards(ctx context.Context) error {
 			return err
 		}
 		f.health.recordProblem(f.logger, problemRecordsQuarantined, f.checkQuarantine(""))
+		if hosted.abandoned.isDiverged.Load() {
+			// removeReplacedShards runs only while a former replica remains, and then reports that one again.
+			f.health.recordProblem(f.logger, problemFormerReplicaFork, nil)
+		}
 	}
 	return nil
 }
