@@ -37,10 +37,12 @@ func TestErasureReachesAbandonedKeysAndUncommittedEventsOfAFormerReplica(t *test
 		request := &api.AppendRequest{Shard: "nl/rtm", Entries: [][]byte{f.SignVerbatim("nl/rtm",
 			entry.NewEvent("scanned", []byte(uncommittedKey), nil), entry.NewEvent("scanned", []byte("kept"), []byte(keptPayload)))}}
 		leader := testutil.Must(f.Client.GetEndpoint(harness.NewContext(t), "nl", f.outgoing.Name))
-		f.current.Kill()
+		// The leader resigns at once if the connection closes.
+		testutil.RequireNoError(t, f.current.Pause())
+		defer f.current.Kill()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		// A Writer could be connected to the killed follower. Without a majority, no result is a receipt.
+		// A Writer could be connected to the paused follower. Without a majority, no result is a receipt.
 		_, _ = transport.Call(ctx, transport.NewAppendClient(leader.HTTPClient, leader.URL).Append, request)
 		return hasFileWithText(t, filepath.Join(f.outgoing.DataDirectory, "wal"), uncommittedKey)
 	})
