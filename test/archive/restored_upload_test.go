@@ -42,7 +42,7 @@ func TestRestoreUploadsNoContentThatWasErasedSinceItsBackup(t *testing.T) {
 	cluster.MustRun("", "compact", shard)
 	requireOutput(t, cluster.MustRun("", "history", shard, "kept"), "MARKER-kept")
 
-	// A restore asks no replica for a tombstone that the store has lost too.
+	// No copy of the tombstone is left.
 	process.Stop()
 	removeTails(t, cluster)
 	var err error
@@ -50,6 +50,34 @@ func TestRestoreUploadsNoContentThatWasErasedSinceItsBackup(t *testing.T) {
 		err = errors.New("the uploaded object has the erased event")
 	}
 	testutil.ExpectFailure(t, "has the erased event", err)
+}
+
+func TestRestoreUploadsNoContentWhoseTombstoneOnlyARunningReplicaHas(t *testing.T) {
+	t.Parallel()
+	parent, backup := t.TempDir(), t.TempDir()
+	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + parent})
+	restored, running, store, storeURL := cluster.Nodes[0], cluster.Nodes[1:], filepath.Join(parent, "nl"), getStoreURL(cluster)
+	appendSegment(t, cluster)
+	cluster.MustRun("", "backup", "nl/*", backup)
+	cluster.MustRun("", "erase", shard, "--key", "erased")
+	cluster.MustRun("", "compact", "nl/*")
+	wipeNodes(t, restored)
+	// The running replicas must not refill the store before the restore.
+	for _, process := range running {
+		process.Stop()
+		config := strings.Replace(string(testutil.Must(os.ReadFile(getConfigPath(process)))), storeURL, storeURL+"?access=read-only", 1)
+		testutil.RequireNoError(t, os.WriteFile(getConfigPath(process), []byte(config), 0o600))
+	}
+	removeTails(t, cluster)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(store, "shards")))
+	cluster.MustStart(running...)
+	cluster.MustRun(laterEvent, "append", shard)
+	cluster.MustRun("", "history", shard, "erased") // needs a signed head after the tombstone
+
+	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(restored), "--upload-missing").RequireExitCode(t, 0)
+	if _, content := readOnlyObject(t, store); strings.Contains(content, "MARKER-erased") || !strings.Contains(content, "MARKER-kept") {
+		t.Fatal("the uploaded object has the erased event, or lacks the other one")
+	}
 }
 
 func TestRestoreUploadsNoContentWhoseTombstoneFollowsALostSegment(t *testing.T) {

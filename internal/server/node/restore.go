@@ -9,11 +9,16 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
+	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -33,9 +38,9 @@ type Restorer struct {
 	store    *storage.Store
 	// hasLoggedEntries holds the groups that have entries in the write-ahead log.
 	hasLoggedEntries map[uint64]bool
-	// evictsSegments is storage.Options.EvictsRestored, and trustedSets Config.TrustedReplicaSets.
+	// evictsSegments is storage.Options.EvictsRestored.
 	evictsSegments bool
-	trustedSets    []entry.Hash
+	config         Config
 }
 
 // RestoreResult describes a replica after Restorer.RestoreShard.
@@ -88,7 +93,7 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, up
 	if err != nil {
 		return nil, err
 	}
-	r.evictsSegments, r.trustedSets = options.EvictsRestored, config.TrustedReplicaSets
+	r.evictsSegments, r.config = options.EvictsRestored, config
 	if r.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), options); err != nil {
 		return nil, fmt.Errorf("%w; stop the node first", err)
 	}
@@ -238,8 +243,32 @@ func (r *Restorer) setLaterTombstones(ctx context.Context, name entry.ShardName,
 		if endErr != nil {
 			return endErr
 		}
-		return recovery.ReadLaterTombstones(ctx, r.Registry, r.trustedSets, end, target, add)
+		return recovery.ReadLaterTombstones(ctx, r.Registry, r.config.TrustedReplicaSets, end, target, func(nodes []entry.Node) []recovery.RunningReplica {
+			return r.listRunningReplicas(ctx, name, nodes)
+		}, add)
 	})
+}
+
+// listRunningReplicas returns the replicas of the named shard on those of nodes that answer.
+func (r *Restorer) listRunningReplicas(ctx context.Context, name entry.ShardName, nodes []entry.Node) []recovery.RunningReplica {
+	// A node that cannot load its certificate reaches no peer, and CheckCertificate reports that.
+	loaded, err := loadCredentials(r.config)
+	if err != nil {
+		return nil
+	}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return node.Number == r.self.Number })
+	replicas := make([]recovery.RunningReplica, len(nodes))
+	var requests sync.WaitGroup
+	for i, node := range nodes {
+		target := getTarget(node)
+		service := transport.NewPeerClient(loaded.getHTTPClient(target, true), target.GetURL())
+		requests.Go(func() {
+			response, _ := transport.CallWithTimeout(ctx, registryCopyTimeout, service.FetchHead, &api.FetchHeadRequest{Shard: string(name)})
+			replicas[i] = recovery.RunningReplica{Records: history.RemotePeer{NodeName: node.Name, Shard: name, Service: service}, Head: response.GetHead()}
+		})
+	}
+	requests.Wait()
+	return slices.DeleteFunc(replicas, func(running recovery.RunningReplica) bool { return running.Head == nil })
 }
 
 // checkEmptyStore fails if the write-ahead log, or what a salvage of target has set aside, may hold records that the backup lacks.

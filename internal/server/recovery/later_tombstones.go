@@ -17,9 +17,18 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// ReadLaterTombstones passes to add, in order, the verified tombstones with which the history of the object store's owner
-// continues a backup that ends at end. state is the backup's registry. It uses no record of target.
-func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets []entry.Hash, end *verifier.Verifier, target *storage.ShardStore, add func(position uint64, _ *entry.Tombstone)) error {
+// RunningReplica is another node's replica of the shard that is being restored.
+type RunningReplica struct {
+	Records batch.Copy
+	// Head is the encoding of its latest signed head.
+	Head []byte
+}
+
+// ReadLaterTombstones passes to add, in order, the verified tombstones with which the history of the object store's owner continues a backup
+// that ends at end. It reads the store, and then the result of listReplicas. state is the backup's registry. It uses no record of target.
+func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets []entry.Hash, end *verifier.Verifier, target *storage.ShardStore,
+	listReplicas func([]entry.Node) []RunningReplica, add func(position uint64, _ *entry.Tombstone),
+) error {
 	bucket, name, log := target.GetObjectStore(), end.GetShardName(), target.GetCurrentLog()
 	definition, _ := state.GetShard(state.GetName())
 	// The shard may have moved since the backup.
@@ -45,35 +54,74 @@ func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets
 		return err
 	}
 	stored.readOwner(ctx, bucket, state, name)
-	if len(stored.Histories) == 0 {
-		return c.readTombstonesAfterGap(ctx, &stored.StoreContent, end, add)
-	}
-	chosen := chooseHistory(stored.Histories, &stored.StoreContent, c.Request)
-	if chosen.conflict != nil {
-		return nil // The tombstones of an abandoned history erase nothing.
-	}
-	extension := stored.extensions[chosen.index]
 	replay, err := cloneVerifier(end)
 	if err != nil {
 		return err
 	}
+	tombstones := map[uint64]*entry.Tombstone{}
+	if len(stored.Histories) > 0 {
+		chosen := chooseHistory(stored.Histories, &stored.StoreContent, c.Request)
+		if chosen.conflict != nil {
+			return nil // The tombstones of an abandoned history erase nothing.
+		}
+		extension := stored.extensions[chosen.index]
+		if err := replayTombstones(ctx, extension.newPageSource(log), replay, extension.Position, tombstones); err != nil {
+			return err
+		}
+	}
+	if err := c.readTombstonesAfterGap(ctx, &stored.StoreContent, replay, tombstones); err != nil {
+		return err
+	}
+	maps.Copy(tombstones, c.readReplicaTombstones(ctx, listReplicas(state.ListReplicaNodes(name)), stored.OwnerEpoch, replay))
+	for _, position := range slices.Sorted(maps.Keys(tombstones)) {
+		add(position, tombstones[position])
+	}
+	return ctx.Err()
+}
+
+// replayTombstones advances replay to lastPosition, and adds the accepted tombstones to tombstones.
+func replayTombstones(ctx context.Context, source batch.PageSource, replay *verifier.Verifier, lastPosition uint64, tombstones map[uint64]*entry.Tombstone) error {
 	// Unlike readBatches, this passes the stubs of a lost tombstone, which the upload does not copy.
-	for verified, err := range (batch.Reader{ShardID: end.GetShardID(), Source: extension.newPageSource(log), Checks: batch.Checks{CheckStubs: func(context.Context, []batch.Record) error { return nil }}}).Advance(ctx, replay, extension.Position) {
+	reader := batch.Reader{ShardID: replay.GetShardID(), Source: source, Checks: batch.Checks{CheckStubs: func(context.Context, []batch.Record) error { return nil }}}
+	for verified, err := range reader.Advance(ctx, replay, lastPosition) {
 		if err != nil {
 			return err
 		}
 		for _, record := range verified.GetRecords() {
 			if record.Rejected == nil && record.Entry.Tombstone != nil {
-				add(record.Position, record.Entry.Tombstone)
+				tombstones[record.Position] = record.Entry.Tombstone
 			}
 		}
 	}
-	return c.readTombstonesAfterGap(ctx, &stored.StoreContent, replay, add)
+	return nil
 }
 
-// readTombstonesAfterGap passes to add, in order, the tombstones under a signed head that follow end after a lost object. No hash links
-// them to end, so it passes none if another epoch owns the store, and none that precedes end in time, as an abandoned history does.
-func (c *collector) readTombstonesAfterGap(ctx context.Context, store *StoreContent, end *verifier.Verifier, add func(position uint64, _ *entry.Tombstone)) error {
+// readReplicaTombstones returns the tombstones with which the longest signed head of replicas continues replay, which it advances.
+// It returns none of a history that precedes ownerEpoch.
+func (c *collector) readReplicaTombstones(ctx context.Context, replicas []RunningReplica, ownerEpoch *uint64, replay *verifier.Verifier) map[uint64]*entry.Tombstone {
+	copies := batch.Copies{ShardID: replay.GetShardID()}
+	for _, running := range replicas {
+		if head, err := proof.ParseHead(running.Head); err == nil && c.VerifyHead(head) == nil {
+			if copies.List = append(copies.List, running.Records); head.Size > copies.Head.Size {
+				copies.Head = head
+			}
+		}
+	}
+	if copies.Head.Size <= replay.GetPosition() {
+		return nil
+	}
+	tombstones := map[uint64]*entry.Tombstone{}
+	// The replicas may have evicted records that the store has lost. The upload must then proceed, since it restores others of those.
+	_ = replayTombstones(ctx, copies.ReadPage, replay, copies.Head.Size, tombstones)
+	if ownerEpoch != nil && replay.GetEpochNumber() < *ownerEpoch {
+		return nil
+	}
+	return tombstones
+}
+
+// readTombstonesAfterGap adds to tombstones those under a signed head that follow end after a lost object. No hash links
+// them to end, so it adds none if another epoch owns the store, and none that precedes end in time, as an abandoned history does.
+func (c *collector) readTombstonesAfterGap(ctx context.Context, store *StoreContent, end *verifier.Verifier, tombstones map[uint64]*entry.Tombstone) error {
 	if store.OwnerEpoch != nil && *store.OwnerEpoch != end.GetEpochNumber() {
 		return nil
 	}
@@ -89,7 +137,7 @@ func (c *collector) readTombstonesAfterGap(ctx context.Context, store *StoreCont
 	if err != nil {
 		return err
 	}
-	tombstones, log := map[uint64]*entry.Tombstone{}, c.Store.GetCurrentLog()
+	log := c.Store.GetCurrentLog()
 	for _, tail := range tails {
 		for position := tail.GetFirstPosition(); tail.GetFirstPosition() > end.GetPosition()+1 && position <= tail.End.Position; {
 			records, err := batch.PageSource(tail.ReadPage).FetchRecords(ctx, position, tail.End.Position)
@@ -125,9 +173,6 @@ func (c *collector) readTombstonesAfterGap(ctx context.Context, store *StoreCont
 		if isRead[object.LastChainHash] = err == nil; err == nil {
 			maps.Copy(tombstones, found)
 		}
-	}
-	for _, position := range slices.Sorted(maps.Keys(tombstones)) {
-		add(position, tombstones[position])
 	}
 	return ctx.Err()
 }

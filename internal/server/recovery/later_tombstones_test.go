@@ -30,7 +30,7 @@ func TestLaterTombstonesIncludeThoseAfterALostSegment(t *testing.T) {
 	}
 	listPositions := func(end *verifier.Verifier) (positions []uint64) {
 		target := startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket)).shard
-		testutil.RequireNoError(t, ReadLaterTombstones(t.Context(), history.Country.GetRegistry(), nil, end, target, func(position uint64, _ *entry.Tombstone) {
+		testutil.RequireNoError(t, ReadLaterTombstones(t.Context(), history.Country.GetRegistry(), nil, end, target, func([]entry.Node) []RunningReplica { return nil }, func(position uint64, _ *entry.Tombstone) {
 			positions = append(positions, position)
 		}))
 		return positions
