@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -87,18 +88,66 @@ func TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists(t *testing.T)
 	requireReceiptsInLog(t, cluster, receipts)
 }
 
+// loseAllButACopyWithRegistryMoves moves movedCount replicas of the registry to new nodes, or one away and back if that is 0, and
+// then creates nl/vli. Only a damaged copy keeps those records, and the new nodes, which are targets, are stopped with empty disks.
+func loseAllButACopyWithRegistryMoves(t *testing.T, movedCount int) (_ *harness.Cluster, targets []*devcluster.Process, arguments []string) {
+	var created *harness.Cluster
+	cluster, _, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
+		for _, source := range replicas[:movedCount] {
+			targets = append(targets, addNode(t, cluster))
+			name := targets[len(targets)-1].Name
+			cluster.MustRun("", "shard", "move", "nl/_registry", "--from", source.Name, "--to", name)
+			added, _ := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).FindNodeByName(name)
+			arguments = append(arguments, "--lost-node", added.Address)
+		}
+		if movedCount == 0 {
+			cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[0].Name, "--to", survivor.Name)
+			cluster.MustRun("", "shard", "move", "nl/_registry", "--from", survivor.Name, "--to", replicas[0].Name)
+			harness.WaitUntil(t, "the survivor has deleted its replica", func() bool {
+				return len(testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "nl._registry")))) == 0
+			})
+		}
+		createPortOnSurvivor(cluster, replicas, survivor)
+		created = cluster
+	}, func(t *testing.T, directory string) {
+		wipeNodes(t, targets...)
+		created.Nodes = created.Nodes[:len(created.Nodes)-len(targets)]
+		damageCopyState(t, directory)
+	})
+	return cluster, targets, append([]string{"nl/_registry", "--head", heads}, arguments...)
+}
+
 func TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry(t *testing.T) {
 	t.Parallel()
-	cluster, _, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
-		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", replicas[0].Name, "--to", survivor.Name)
-		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", survivor.Name, "--to", replicas[0].Name)
-		harness.WaitUntil(t, "the survivor has deleted its replica", func() bool {
-			return len(testutil.Must(filepath.Glob(filepath.Join(survivor.DataDirectory, "storage", "shards", "nl._registry")))) == 0
+	for movedCount := range 2 {
+		t.Run(fmt.Sprint("movedCount=", movedCount), func(t *testing.T) {
+			t.Parallel()
+			cluster, targets, arguments := loseAllButACopyWithRegistryMoves(t, movedCount)
+			// The refusal ends once the replicas have connected.
+			harness.WaitUntil(t, "the registry is recovered", func() bool { return cluster.Run("", append([]string{"recover"}, arguments...)...).ExitCode == 0 })
+			cluster.Nodes = append(cluster.Nodes, targets...)
+			cluster.MustStart(targets...)
+			cluster.MustRun("", "status", "nl/_registry", "--wait")
+			harness.WaitUntil(t, "the port is recovered", func() bool { return cluster.RecoverWithLoss("nl/vli").ExitCode == 0 })
+			if result := cluster.MustRun("", "read", "nl/vli"); !strings.Contains(result.Stdout, "port-event") {
+				t.Fatalf("the port lacks its event: %s", result)
+			}
+			cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
+			cluster.MustRun("", "audit", "nl/_registry")
 		})
-	}, damageCopyState)
+	}
+}
+
+func TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfItsMajority(t *testing.T) {
+	t.Parallel()
+	cluster, _, arguments := loseAllButACopyWithRegistryMoves(t, 2)
 	const refusal = "changes the registry's own replicas"
-	testutil.ExpectFailure(t, refusal, waitForRecoverOutcome(t, cluster, refusal, "nl/_registry", "--head", heads))
-	cluster.MustRun("", "recover", "nl/_registry", "--accept-loss-after", "nl/_registry=2")
+	testutil.ExpectFailure(t, refusal, waitForRecoverOutcome(t, cluster, refusal, arguments...))
+	harness.WaitUntil(t, "the registry resumes without the later records", func() bool {
+		offer := regexp.MustCompile(`nl/_registry=\d+`).FindString(cluster.Run("", append([]string{"recover"}, arguments...)...).Stderr)
+		return cluster.Run("", slices.Concat([]string{"recover", "--accept-loss-after", cmp.Or(offer, "nl/_registry=0")}, arguments)...).ExitCode == 0
+	})
+	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
 }
 
 // loseAllButAMovedRegistry moves moveCount replicas of the registry, and wipes all nodes but one target, whose state files it damages.

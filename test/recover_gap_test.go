@@ -26,6 +26,7 @@ func TestAcceptedGapAppliesTheTombstonesOfTheWriteAheadLogsToTheQuarantine(t *te
 	}, "erased-payload", "kept-payload", "later-payload", "probe-payload")
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "hold entries that may be receipts", "nl/rtm")
+	cluster.RecoverRegistry()
 	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
 	quarantine := getQuarantinePath(cluster.GetNode(harness.DecodeLine[struct{ Node string }](t, result).Node))
 	harness.WaitUntil(t, "the other shards resume", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
@@ -55,6 +56,7 @@ func TestAcceptedGapKeepsAnEventWhoseTombstoneWasRefused(t *testing.T) {
 	}, "held-payload", "probe-payload")
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "hold entries that may be receipts", "nl/rtm")
+	cluster.RecoverRegistry()
 	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
 	quarantine := getQuarantinePath(cluster.GetNode(harness.DecodeLine[struct{ Node string }](t, result).Node))
 	harness.WaitUntil(t, "the other shards resume", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })
@@ -81,6 +83,7 @@ func TestAcceptedGapKeepsTheEntriesOfTheWriteAheadLogsInTheQuarantine(t *testing
 	if hasFileWithText(t, filepath.Join(survivors[0].DataDirectory, "storage"), "kept-payload") {
 		t.Fatal("the storage has an entry after the gap before its loss is accepted")
 	}
+	cluster.RecoverRegistry()
 	result := cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
 	keeper := cluster.GetNode(harness.DecodeLine[struct{ Node string }](t, result).Node)
 	harness.WaitUntil(t, "the other shards resume", func() bool { return cluster.RecoverWithLoss("nl/*").ExitCode == 0 })

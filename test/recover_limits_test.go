@@ -84,6 +84,7 @@ func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
+	cluster.RecoverRegistry()
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
 	removeQuarantinedDamage(t, cluster, keys[1])
 	requireResumedShardWithRegistryAt(t, cluster, 2)
@@ -170,6 +171,7 @@ func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {
 			}
 			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 			cluster.MustStart(cluster.Nodes...)
+			cluster.RecoverRegistry()
 			err := waitForRecoverOutcome(t, cluster, "is damaged and no peer repaired it", "nl/rtm", "--accept-loss-after", "nl/rtm=9")
 			testutil.RequireNoError(t, err)
 			requireResumedShard(t, cluster)

@@ -52,5 +52,6 @@ func TestRecoverAsksForALossThatAnOldImageAndALostDiskMayHide(t *testing.T) {
 	wipeNodes(t, emptied)
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "if one of those disks is an old image", "nl/rtm")
+	cluster.RecoverRegistry()
 	cluster.RecoverWithLoss("nl/rtm").RequireExitCode(t, 0)
 }

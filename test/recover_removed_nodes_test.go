@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -21,7 +22,7 @@ func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
 	if portNodes, _ := partitionNodes(t, cluster, "nl/rtm"); portNodes[0] != removed {
 		cluster.MustRun("", "shard", "move", "nl/rtm", "--from", remaining.Name, "--to", removed.Name)
 	}
-	appendForReceipts(t, cluster, 3)
+	receipts := appendForReceipts(t, cluster, 3)
 	registered, _ := testutil.Must(cluster.Client.GetRegistry(harness.NewContext(t), "nl")).FindNodeByName(removed.Name)
 	cluster.MustRun("", "backup", "nl/*", older)
 	cluster.MustRun("", "node", "drain", "nl", removed.Name)
@@ -32,9 +33,9 @@ func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
 		restoreOnNode(cluster, process, older)
 	}
 	cluster.MustStart(cluster.Nodes...)
-	harness.WaitUntil(t, "the port resumes on the removed node", func() bool {
-		return cluster.Run("", "recover", "nl/rtm", "--head", filepath.Join(older, "heads")).ExitCode == 0
-	})
+	waitForRecoverRefusal(t, cluster, recovery.StaleRegistryReason, "nl/rtm", "--head", filepath.Join(older, "heads"))
+	waitForRecoverRefusal(t, cluster, recovery.StaleRegistryReason, "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
+	cluster.ResumeWithoutRegistry(removed, "nl/rtm", filepath.Join(older, "heads", "nl.rtm.head"))
 	cluster.MustRun(`{"key":"interim","type":"gate_in"}`, "append", "nl/rtm")
 
 	wipeNodes(t, remaining)
@@ -49,15 +50,10 @@ func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
 		}
 		return strings.Contains(result.Stderr, "the removed nodes "+removed.Name+" still run")
 	})
-	var dryRunErr error
-	harness.WaitUntil(t, "a dry run names the removed node", func() bool {
+	harness.WaitUntil(t, "a dry run prints that refusal with its plan", func() bool {
 		result := cluster.Run("", "recover", "nl/rtm", "--head", heads, "--dry-run")
-		if dryRunErr = nil; result.ExitCode != 0 {
-			dryRunErr = fmt.Errorf("the dry run exits with %d", result.ExitCode)
-		}
-		return strings.Contains(result.Stdout+result.Stderr, "the removed nodes "+removed.Name+" still run")
+		return result.ExitCode == 0 && strings.Contains(result.Stdout, "the removed nodes "+removed.Name+" still run")
 	})
-	testutil.ExpectFailure(t, "the dry run exits with 3", dryRunErr)
 	harness.WaitUntil(t, "the named node ends the refusal", func() bool {
 		result := cluster.Run("", "recover", "nl/rtm", "--head", heads, "--lost-node", number, "--dry-run")
 		return result.ExitCode == 0 && !strings.Contains(result.Stdout, `"refusal"`)
@@ -98,20 +94,18 @@ func TestPortResumesAfterAMoveThatFollowsItsOnlyBackup(t *testing.T) {
 	heads := filepath.Join(directory, "heads")
 
 	var preview harness.Result
-	harness.WaitUntil(t, "the dry run has a plan for each shard", func() bool {
+	harness.WaitUntil(t, "the dry run has a plan for the other shards", func() bool {
 		preview = cluster.Run("", "recover", "nl/*", "--head", heads, "--dry-run")
-		// Any other refusal ends once the nodes have connected.
-		return preview.ExitCode == 0 && (!strings.Contains(preview.Stdout, `"refusal"`) || strings.Contains(preview.Stdout, "restore a newer backup"))
+		// Each refusal ends once the nodes have connected.
+		return strings.Contains(preview.Stdout, `"shard":"nl/_registry"`) && strings.Contains(preview.Stdout, `"shard":"nl/ams"`) && !strings.Contains(preview.Stdout, `"refusal"`)
 	})
+	if strings.Contains(preview.Stdout, `"shard":"nl/rtm"`) || !strings.Contains(preview.Stderr, "shard nl/rtm has no plan yet") {
+		t.Errorf("expected no plan for the port on its former node: %s", preview)
+	}
 	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
 	removed.Stop()
 	refusal := waitForRecoverOutcome(t, cluster, "restore a newer backup", "nl/rtm", "--head", heads)
 	testutil.ExpectFailure(t, "restore a newer backup", refusal)
-	var err error
-	if !strings.Contains(preview.Stdout, `"refusal"`) {
-		err = errors.New("recover refuses what its dry run did not")
-	}
-	testutil.ExpectFailure(t, "its dry run did not", err)
 
 	cluster.MustRun("", "backup", "nl/_registry", directory)
 	wipeNodes(t, remaining)

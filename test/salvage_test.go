@@ -66,6 +66,7 @@ func TestRestoreKeepsSalvagedRecordsBeyondTheBackup(t *testing.T) {
 	salvageLastReplica(t, cluster, false)
 	requireRestoreRefusal(t, cluster, directory, "up to position 11")
 	cluster.MustStart(cluster.Nodes...)
+	cluster.RecoverRegistry()
 	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=11")
 	requireReceiptsInLog(t, cluster, receipts)
 }
@@ -83,6 +84,7 @@ func TestRestoreReplacesASalvagedStoreWhoseLastRecordIsDamaged(t *testing.T) {
 	salvageStore(t, cluster.Nodes[0], shardID)
 	runShardRestore(cluster, cluster.Nodes[0], directory).RequireExitCode(t, 0)
 	cluster.MustStart(cluster.Nodes...)
+	cluster.RecoverRegistry()
 	cluster.MustRun("", "recover", "nl/rtm", "--head", filepath.Join(directory, "heads", "nl.rtm.head"))
 	if result := cluster.MustRun("", "read", "nl/rtm"); !strings.Contains(result.Stdout, damagedKey) {
 		t.Fatalf("the shard lacks the event with key %q: %s", damagedKey, result)
@@ -149,6 +151,7 @@ func TestRecoverVerifiesTheRecordsOfAnInterruptedSalvage(t *testing.T) {
 	receipts := appendForReceipts(t, cluster, 10)
 	salvageLastReplica(t, cluster, false)
 	cluster.MustStart(cluster.Nodes...)
+	cluster.RecoverRegistry()
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath)
 	requireReceiptsInLog(t, cluster, receipts)
 }
@@ -165,6 +168,7 @@ func TestRecoverNamesAPeerWithLaterSalvagedRecords(t *testing.T) {
 	cluster.MustStart(cluster.Nodes...)
 	headPath := filepath.Join(directory, "heads", "nl.rtm.head")
 	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store up to position 15", "nl/rtm", "--head", headPath)
+	cluster.RecoverRegistry()
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
 	requireReceiptsInLog(t, cluster, receipts)
 }
@@ -203,6 +207,7 @@ func eraseBesideSalvagedRecords(t *testing.T, level entry.FeatureLevel, payload 
 	cluster.MustStart(cluster.Nodes...)
 	headPath := filepath.Join(directory, "heads", "nl.rtm.head")
 	waitForRecoverRefusal(t, cluster, "node nl-1 holds records of a damaged store", "nl/rtm", "--head", headPath)
+	cluster.RecoverRegistry()
 	cluster.MustRun("", "recover", "nl/rtm", "--head", headPath, "--lost-node", "nl-1")
 	cluster.MustRun("", "erase", "nl/rtm", "--key", "erased")
 	return cluster
@@ -396,6 +401,7 @@ func TestRecoverLosesNothingIfAPeerRepairsAllSalvagedRecords(t *testing.T) {
 	salvageLastReplica(t, cluster, true)
 	restoreOnNode(cluster, cluster.Nodes[1], directory)
 	cluster.MustStart(cluster.Nodes...)
+	cluster.RecoverRegistry()
 	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
 		return cluster.Run("", "recover", "nl/rtm", "--head", filepath.Join(directory, "heads", "nl.rtm.head")).ExitCode == 0
 	})
@@ -416,6 +422,7 @@ func TestRefusedRecoverKeepsTheRecordsAfterTheAcceptedPosition(t *testing.T) {
 	waitForRecoverRefusal(t, cluster, "--lost-node nl-3", "nl/rtm", "--accept-loss-after", "nl/rtm=4")
 	waitForRecoverRefusal(t, cluster, "lacks positions 5 to 5", "nl/rtm", "--accept-loss-after", "nl/rtm=4", "--lost-node", "nl-3", "--head", headPath)
 	cluster.MustStart(cluster.Nodes[2])
+	cluster.RecoverRegistry()
 	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
 		return cluster.Run("", "recover", "nl/rtm", "--head", headPath).ExitCode == 0
 	})
@@ -443,6 +450,7 @@ func TestRefusedRecoverKeepsADamagedLastCopyForABackupToRepair(t *testing.T) {
 	cluster.Nodes[1].Stop()
 	runShardRestore(cluster, cluster.Nodes[1], directory).RequireExitCode(t, 0)
 	cluster.MustStart(cluster.Nodes[1])
+	cluster.RecoverRegistry()
 	harness.WaitUntil(t, "the nodes are connected, and recover succeeds", func() bool {
 		return cluster.Run("", "recover", "nl/rtm", "--head", headPath).ExitCode == 0
 	})

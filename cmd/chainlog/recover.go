@@ -112,15 +112,23 @@ func joinRecoveryFailures(failures []error) error {
 // follows it, since its recovery may find later moves.
 func (app *application) recoverShards(ctx context.Context, countryOperator *operator.Operator, shards []entry.ShardName, getOptions func(entry.ShardName) operator.RecoveryOptions, isDryRun bool) []error {
 	registryName := entry.GetRegistryName(countryOperator.Country)
+	// movedShards is set by the dry run of the registry.
+	var movedShards []string
 	// runRecovery reports whether the shard runs, or would after the dry run's plan.
 	runRecovery := func(shard entry.ShardName, options operator.RecoveryOptions, followsRegistry bool) (bool, error) {
 		if !isDryRun {
 			err := app.recoverShard(ctx, countryOperator, shard, options)
 			return err == nil, err
 		}
+		if followsRegistry && slices.Contains(movedShards, string(shard)) {
+			return false, entry.Errorf(entry.CodeNotReady, "shard %[1]s has no plan yet, since the plan of %[2]s moves it to other nodes; recover %[2]s first", shard, registryName)
+		}
 		preview, err := countryOperator.PlanRecovery(ctx, shard, options)
 		if err != nil {
 			return false, err
+		}
+		if shard == registryName {
+			movedShards = preview.MovedShards
 		}
 		if followsRegistry && strings.Contains(preview.Refusal, recovery.StaleRegistryReason) {
 			preview.Refusal = ""

@@ -1,11 +1,6 @@
-# An earlier release accepts a gap without a quarantine
+**Fix.** The command sends `--accept-loss-after` to no node that lacks feature level 4 (`checkRelease`). An upgraded node with an equally recent log can resume the shard; otherwise the refusal names the upgrade.
+Refusing only a gap was rejected: an earlier node reports just its first refusal, which can hide the gap.
 
-**Found by** an independent model-run test of the fix for [a shard that resumed before its registry](shard-resumed-before-its-registry.md).
+**Test.** `TestNodeOfAnEarlierReleaseAcceptsAGapOnlyAfterItsUpgrade` and `TestEarlierReleaseGetsNoRequestThatNeedsALaterCheck`.
 
-**Symptom.** During a rolling upgrade, an accepted gap quarantined nothing, not even the entries of an upgraded node. The refusal before it had said to copy those disks.
-
-**Cause.** Only the recovering node copies the logged entries, or asks for an upgrade. The command does not check that node's release.
-
-**Still open.** No fix was tried, for lack of time. The command could refuse an accepted gap on such a node.
-
-**Test.** `TestGapThatAnEarlierReleaseAcceptsKeepsTheLoggedEntries`, an expected failure.
+**Cost.** Such a node must be upgraded for any `--accept-loss-after`, also without a gap. An earlier release's command has no such check.

@@ -14,12 +14,14 @@ The holder returns the intact frames that lead from the recovery's last chain ha
 A registry that resumed on a node to which it had moved, with no head left, got none: the empty peers fetched only from the nodes of the genesis, and a head had only the signatures of the first majority of those.
 They now fetch from their leader too. If the node's copy rejects the head, it takes the signatures of all of them, which include a majority of the later set if one replica has moved.
 
-**Tests.** `TestRecoverKeepsAPortThatOnlyADamagedRegistryCopyLists`, `TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists`, `TestRecoverNamesAPortWhoseRecordIsDamagedInTheLastRegistryCopy`,
+The copy was at first used only up to any move of the registry, since the recovered one gets no head if a common node is gone. `canSignHeadOf` now checks that: it continues while the live replicas are a majority of each later set.
+
+**Tests.** `TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry`, `TestRecoverKeepsAPortThatOnlyADamagedRegistryCopyLists`, `TestRecoverUsesAReplicaWhoseMoveOnlyADamagedRegistryCopyLists`, `TestRecoverNamesAPortWhoseRecordIsDamagedInTheLastRegistryCopy`,
 `TestRegistryResumesFromAMovedReplicaWhoseCopyIsDamaged` and `TestCollectAllSignaturesAddsThoseThatFollowTheMajority`.
 
-**Still open.** A node takes part only in replica sets that a signed head shows, and only the new set can sign one. So a damaged copy is used only up to a move of the registry itself
-(`TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfTheRegistry`), and a registry whose majority has moved gets no head if every state file is damaged (`TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead`).
-Both are expected failures. Continuing through the move was rejected: if one of the common nodes is gone, the recovered registry would never get a head. A fix needs nodes that adopt an unsigned placement on an operator's word.
+**Still open.** A node takes part only in replica sets that a signed head shows, and only the new set can sign one. So a damaged copy is used only up to a move of the registry's majority
+(`TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfItsMajority`), and a registry whose majority has moved gets no head if every state file is damaged (`TestRegistryResumesAfterAMoveOfItsMajorityWithoutASignedHead`).
+Both are expected failures. Continuing through such a move would leave the recovered registry without a head, as the second test shows. A fix needs nodes that adopt an unsigned placement on an operator's word.
 Without a signed head, only nodes that share a shard of the genesis connect, so another running node must be named as lost (`TestRegistryResumesFromAMovedReplicaThatSharesNoFirstShardWithARunningNode`, an expected failure).
 
 **Cost.** One directory in the quarantine for each damaged copy, the peers' call `FetchDamagedRegistry`, and one field of a node's status.

@@ -62,9 +62,10 @@ func TestRestoredCountryChangesTheStoreOnlyAfterAHandover(t *testing.T) {
 	harness.Run(t, "", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0])).RequireExitCode(t, 0)
 	cluster.MustStart(cluster.Nodes...)
 	// The shard runs before the registry has a new epoch.
+	cluster.ResumeWithoutRegistry(cluster.Nodes[0], shard, filepath.Join(backup, "heads", "nl.rtm.head"))
 	for _, name := range []string{shard, "nl/_registry"} {
 		headPath := filepath.Join(backup, "heads", strings.ReplaceAll(name, "/", ".")+".head")
-		harness.WaitUntil(t, name+" resumes", func() bool { return cluster.Run("", "recover", name, "--head", headPath).ExitCode == 0 })
+		harness.WaitUntil(t, name+" runs", func() bool { return cluster.Run("", "recover", name, "--head", headPath).ExitCode == 0 })
 		waitForProblem(t, cluster, "store_not_owned")
 	}
 	requireReadOnlyStore(t, cluster, store, originalFiles)

@@ -87,6 +87,7 @@ func TestBackupReplacesALostObjectBeforeOneWhoseTombstoneIsLost(t *testing.T) {
 
 	cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0]), "--upload-missing")
 	cluster.MustStart(cluster.Nodes...)
+	cluster.RecoverRegistry()
 	var result harness.Result
 	harness.WaitUntil(t, "the shard resumes", func() bool {
 		result = cluster.Run("", "recover", shard, "--head", filepath.Join(backup, "heads", "nl.rtm.head"))

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -37,13 +39,18 @@ func TestRecoverResumesNoShardThatOnlyTheStoredRegistryHasMoved(t *testing.T) {
 		cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(process))
 	}
 	cluster.MustStart(cluster.Nodes...)
-	harness.WaitUntil(t, "recover names the move", func() bool {
-		result := cluster.Run("", "recover", shard, "--head", filepath.Join(backup, "heads", "nl.rtm.head"))
-		if result.ExitCode == 0 {
-			t.Fatalf("the shard has resumed on its former node: %s", result)
-		}
-		return strings.Contains(result.Stderr, "has moved shard nl/rtm")
-	})
+	waitForRefusal := func(text string, flags ...string) (result harness.Result) {
+		harness.WaitUntil(t, "recover names "+text, func() bool {
+			if result = cluster.Run("", append([]string{"recover", shard}, flags...)...); result.ExitCode == 0 {
+				t.Fatalf("the shard has resumed on its former node: %s", result)
+			}
+			return strings.Contains(result.Stderr, text)
+		})
+		return result
+	}
+	offer := regexp.MustCompile(`nl/rtm=\d+`).FindString(waitForRefusal("has moved shard nl/rtm").Stderr)
+	waitForRefusal(recovery.StaleRegistryReason, "--head", filepath.Join(backup, "heads", "nl.rtm.head"))
+	waitForRefusal(recovery.StaleRegistryReason, "--accept-loss-after", offer)
 	cluster.MustRun("", "recover", "nl/*", "--head", filepath.Join(backup, "heads"), "--accept-loss-after", fmt.Sprint("nl/_registry=", position))
 	cluster.MustRun(laterEvent, "append", shard)
 }

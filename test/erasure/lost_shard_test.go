@@ -143,6 +143,7 @@ func TestRecoverChecksHeadsOfShardsThatWereNotRestored(t *testing.T) {
 		return result.ExitCode == 5
 	})
 	cluster.Run("", "recover", "nl/rtm").RequireExitCode(t, 3)
+	cluster.RecoverRegistry()
 	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", "nl/rtm=0")
 	cluster.Run("", "recover", "nl/rtm", "--head", heads).RequireExitCode(t, 5)
 }

@@ -1,6 +1,15 @@
 package harness
 
-import "regexp"
+import (
+	"os"
+	"regexp"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+)
 
 var lossAcceptancePattern = regexp.MustCompile(`--accept-loss-after (\S+=\d+)`)
 
@@ -16,4 +25,25 @@ func (c *Cluster) RecoverWithLoss(pattern string) Result {
 		arguments = append(arguments, "--accept-loss-after", match[1])
 	}
 	return c.Run("", arguments...)
+}
+
+// RecoverRegistry waits until nl/_registry has a leader, and accepts the loss that `recover` names for it.
+func (c *Cluster) RecoverRegistry() {
+	c.t.Helper()
+	WaitUntil(c.t, "the registry resumes", func() bool { return c.RecoverWithLoss("nl/_registry").ExitCode == 0 })
+}
+
+// ResumeWithoutRegistry resumes shard on process with the head at headPath, as the command of an earlier release does
+// while the registry has no leader.
+func (c *Cluster) ResumeWithoutRegistry(process *devcluster.Process, shard entry.ShardName, headPath string) {
+	c.t.Helper()
+	request := &api.RecoverRequest{Shard: string(shard), Heads: [][]byte{testutil.Must(os.ReadFile(headPath))}}
+	// The Client's registry may have removed that node.
+	target := transport.Target{Address: process.Address, Unauthenticated: true}
+	httpClient := transport.NewHTTPClient(c.Client.GetCertificate(), target)
+	defer httpClient.CloseIdleConnections()
+	WaitUntil(c.t, "the shard resumes on "+process.Name, func() bool {
+		_, err := transport.Call(NewContext(c.t), transport.NewAdminClient(httpClient, target.GetURL()).Recover, request)
+		return err == nil || entry.GetCode(err) == entry.CodeAlreadyExists
+	})
 }

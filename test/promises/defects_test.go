@@ -56,6 +56,7 @@ func TestCheckerCatchesAMissingFsync(t *testing.T) {
 		f.load.Abort()
 		f.MustStart(f.Nodes...)
 		if isDefective {
+			f.RecoverRegistry()
 			// Logs that end before their segments leave no replica current.
 			harness.WaitUntil(f.t, "the shard is recovered", func() bool { return f.RecoverWithLoss(string(mainShard)).ExitCode == 0 })
 		}

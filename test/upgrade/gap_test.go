@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-func TestGapThatAnEarlierReleaseAcceptsKeepsTheLoggedEntries(t *testing.T) {
+func TestNodeOfAnEarlierReleaseAcceptsAGapOnlyAfterItsUpgrade(t *testing.T) {
 	t.Parallel()
 	const marker = "logged-payload"
 	cluster := startPreviousCluster(t, buildRelease(t, latestRelease), latestRelease)
@@ -20,21 +19,28 @@ func TestGapThatAnEarlierReleaseAcceptsKeepsTheLoggedEntries(t *testing.T) {
 		cluster.MustRun(`{"key":"logged","type":"gate_in","payload":"`+marker+`"}`, "append", "nl/rtm")
 	}, marker)
 	cluster.MustStart(cluster.Nodes...)
-	var result harness.Result
-	harness.WaitUntil(t, "recover succeeds or names the upgrade", func() bool {
-		result = cluster.RecoverWithLoss("nl/rtm")
-		return result.ExitCode == 0 || strings.Contains(result.Stderr, "upgrade that node")
+	harness.WaitUntil(t, "recover names the upgrade", func() bool {
+		result := cluster.RecoverWithLoss("nl/rtm")
+		if result.ExitCode == 0 {
+			t.Fatalf("a node of the earlier release has accepted the gap: %s", result)
+		}
+		return strings.Contains(result.Stderr, "upgrade that node")
 	})
-	var err error
-	if result.ExitCode == 0 {
-		err = errors.New("the gap is accepted, but no quarantine has the later entries")
+	for _, process := range cluster.Nodes {
+		process.Stop()
 	}
+	for _, process := range cluster.Nodes {
+		process.Command[0] = harness.GetExecutable(t)
+	}
+	cluster.MustStart(cluster.Nodes...)
+	cluster.RecoverRegistry()
+	harness.WaitUntil(t, "the shard resumes", func() bool { return cluster.RecoverWithLoss("nl/rtm").ExitCode == 0 })
 	for _, process := range cluster.Nodes {
 		for _, path := range testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "quarantine", "*", "entries"))) {
 			if strings.Contains(string(testutil.Must(os.ReadFile(path))), marker) {
-				err = nil
+				return
 			}
 		}
 	}
-	testutil.ExpectFailure(t, "no quarantine has the later entries", err)
+	t.Error("the gap is accepted, but no quarantine has the later entries")
 }

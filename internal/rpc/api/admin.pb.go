@@ -1580,6 +1580,8 @@ type PlanRecoveryResponse struct {
 	// Encoded states of the grants that are live at the plan's position, in ascending order.
 	Grants        [][]byte `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	HasMoreGrants bool     `protobuf:"varint,4,opt,name=has_more_grants,json=hasMoreGrants,proto3" json:"has_more_grants,omitempty"`
+	// For a registry: the shards to which the plan gives other replica sets than the node's copy does.
+	MovedShards   []string `protobuf:"bytes,5,rep,name=moved_shards,json=movedShards,proto3" json:"moved_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1640,6 +1642,13 @@ func (x *PlanRecoveryResponse) GetHasMoreGrants() bool {
 		return x.HasMoreGrants
 	}
 	return false
+}
+
+func (x *PlanRecoveryResponse) GetMovedShards() []string {
+	if x != nil {
+		return x.MovedShards
+	}
+	return nil
 }
 
 type GetStoreSettingsRequest struct {
@@ -2179,12 +2188,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x12committed_position\x18\x04 \x01(\x04R\x11committedPosition\"s\n" +
 	"\x13PlanRecoveryRequest\x127\n" +
 	"\brecovery\x18\x01 \x01(\v2\x1b.chainlog.v1.RecoverRequestR\brecovery\x12#\n" +
-	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"\x9f\x01\n" +
+	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\"\xc2\x01\n" +
 	"\x14PlanRecoveryResponse\x12-\n" +
 	"\x04plan\x18\x01 \x01(\v2\x19.chainlog.v1.RecoveryPlanR\x04plan\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x16\n" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\x12&\n" +
-	"\x0fhas_more_grants\x18\x04 \x01(\bR\rhasMoreGrants\"\x19\n" +
+	"\x0fhas_more_grants\x18\x04 \x01(\bR\rhasMoreGrants\x12!\n" +
+	"\fmoved_shards\x18\x05 \x03(\tR\vmovedShards\"\x19\n" +
 	"\x17GetStoreSettingsRequest\"m\n" +
 	"\x18GetStoreSettingsResponse\x12!\n" +
 	"\fobject_store\x18\x01 \x01(\tR\vobjectStore\x12.\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,15 +21,9 @@ import (
 )
 
 // buildRecoveryRequest verifies message, and completes it with the other nodes' statuses, which it also returns.
-func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (*replica.RecoveryRequest, nodeStatuses, error) {
-	request := replica.RecoveryRequest{AcceptsLossAfterHeads: len(message.Heads) > 0, AcceptLossAfter: message.AcceptLossAfter}
-	for _, name := range message.LostNodes {
-		number, err := resolveLostNode(n.registry.GetVersion().State, name)
-		if err != nil {
-			return nil, nil, err
-		}
-		request.LostNodes = append(request.LostNodes, number)
-	}
+// lostNodes are the numbers of message.LostNodes.
+func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest, lostNodes []replica.NodeID) (*replica.RecoveryRequest, nodeStatuses, error) {
+	request := replica.RecoveryRequest{AcceptsLossAfterHeads: len(message.Heads) > 0, AcceptLossAfter: message.AcceptLossAfter, LostNodes: slices.Clone(lostNodes)}
 	version, statuses, err := n.waitForLongestRegistry(ctx, request.LostNodes)
 	if err != nil {
 		return nil, nil, err
@@ -46,9 +41,6 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 				request.InitialLevelNodes = append(request.InitialLevelNodes, node.Number)
 			}
 		}
-	}
-	if err := n.checkRemovedNodes(ctx, version, hosted.GetName(), request.LostNodes); err != nil {
-		return nil, nil, err
 	}
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return nil, nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
@@ -26,13 +27,22 @@ const inheritancePreviewTimeout = 10 * time.Second
 
 // prepareRecovery returns the arguments of hosted's Recover and PlanRecovery. A registry must reach the head of the node's copy.
 func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message *api.RecoverRequest) (_ *replica.RecoveryRequest, evidence recovery.NodeEvidence, _ error) {
-	request, statuses, err := n.buildRecoveryRequest(ctx, hosted, message)
+	var lostNodes []replica.NodeID
+	for _, name := range message.LostNodes {
+		number, err := resolveLostNode(n.registry.GetVersion().State, name)
+		if err != nil {
+			return nil, evidence, err
+		}
+		lostNodes = append(lostNodes, number)
+	}
+	request, statuses, err := n.buildRecoveryRequest(ctx, hosted, message, lostNodes)
 	if err != nil {
 		return nil, evidence, err
 	}
 	version := n.registry.GetVersion()
 	evidence.MissingStoreErr, evidence.DamagedCopies = n.checkPeerStores(statuses), n.listDamagedRegistryCopies(statuses)
 	if !hosted.GetName().IsRegistry() {
+		evidence.RemovedNodesErr = n.checkRemovedNodes(ctx, version, hosted.GetName(), lostNodes)
 		position, hasLeader := n.findRegistryLeader(statuses)
 		evidence.MayLackRegistryEntries, evidence.IsRegistryRefused = !hasLeader || version.Size < position, message.IsRegistryRefused
 		if evidence.RegistryEnd = (batch.Anchor{Position: version.Size, ChainHash: getRegistryID(version.State)}); evidence.MayLackRegistryEntries && version.Size > 0 {
@@ -101,6 +111,9 @@ func (s *adminService) PlanRecovery(ctx context.Context, message *connect.Reques
 	if refusal != nil {
 		response.Refusal = refusal.Error()
 	}
+	if hosted.GetName().IsRegistry() && plan.Position > 0 {
+		response.MovedShards = listMovedShards(s.registry.GetVersion().State, plan.GetVerifier().GetRegistry())
+	}
 	definition, _ := s.registry.GetVersion().GetShard(hosted.GetName())
 	state := verifier.New(definition.ID)
 	if plan.Position == 0 {
@@ -119,6 +132,17 @@ func (s *adminService) PlanRecovery(ctx context.Context, message *connect.Reques
 	grants, _ := shard.ListLiveGrantsOf(state)
 	response.Grants, response.HasMoreGrants = encodeGrantPage(grants, message.Msg.FromPosition)
 	return newResponse(response, nil)
+}
+
+// listMovedShards returns the shards of current whose open replica sets differ in planned.
+func listMovedShards(current, planned *registry.State) (names []string) {
+	for _, definition := range current.ListShards() {
+		later, _ := planned.GetShard(definition.Name)
+		if !slices.EqualFunc(definition.ListOpenSets(), later.ListOpenSets(), func(a, b registry.ReplicaSet) bool { return slices.Equal(a.Nodes, b.Nodes) }) {
+			names = append(names, string(definition.Name))
+		}
+	}
+	return names
 }
 
 func encodeRecoveryPlan(plan *recovery.Plan) *api.RecoveryPlan {

@@ -34,6 +34,8 @@ type Input struct {
 	// Genesis is the encoded entry that the registry holds.
 	Genesis []byte
 	Peers   []batch.Copy
+	// LiveNodes are this node and those of Peers.
+	LiveNodes []replica.NodeID
 	// SalvagedPeers are those, not named as lost, that have set aside positions which they have not applied.
 	SalvagedPeers []SalvagedPeer
 	// ListProposed, unless nil, is the argument of a RepairFromProposals that failed.
@@ -59,6 +61,8 @@ type NodeEvidence struct {
 	RegistryEnd            batch.Anchor
 	// IsRegistryRefused is that of the operator's request.
 	IsRegistryRefused bool
+	// RemovedNodesErr, unless nil, is the refusal for a removed node that still runs with a replica of the shard.
+	RemovedNodesErr error
 	// MissingStoreErr, unless nil, names a peer that has an object store which this node lacks.
 	MissingStoreErr error
 	// StoredShards maps each data shard that a node stores to that node's name. It is nil unless the shard is a registry.
@@ -116,7 +120,7 @@ func Collect(ctx context.Context, input Input) (*Evidence, error) {
 		}
 		return listObjects(ctx, input.Store.GetCurrentLog())
 	})
-	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review, StoredShards: input.StoredShards}
+	evidence := &Evidence{NodeName: input.NodeName, Survey: input.Review, StoredShards: input.StoredShards, RemovedNodesErr: input.RemovedNodesErr}
 	// Decide refers any other node to the one with the most recent log.
 	if input.Review.CheckLogRecency() == nil || input.Store.GetSalvagedPosition() > applied {
 		evidence.Store, evidence.LaterRegistryErr = c.collectStoreContent(ctx), c.findLaterRegistry(ctx)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -66,8 +67,8 @@ func (c *collector) extendByDamagedCopy(ctx context.Context, base Extension, cop
 	return extension, proof.MaxSize, fmt.Errorf("it exceeds %d bytes", maxDamagedCopyBytes)
 }
 
-// addCopiedPage advances extension by page. It fails at a change of the registry's own replicas, since no node
-// takes part in a replica set that no signed head shows.
+// addCopiedPage advances extension by page. It fails at a change of the registry's own replicas after which
+// the recovered registry could get no head.
 func (c *collector) addCopiedPage(ctx context.Context, extension *Extension, page []byte) (moveErr error) {
 	shardID, signers := extension.state.GetShardID(), c.Registry
 	if extension.Position > 0 {
@@ -83,8 +84,8 @@ func (c *collector) addCopiedPage(ctx context.Context, extension *Extension, pag
 	last, roots := extension.Position, maps.Clone(extension.Roots)
 	for i, prepared := range verifier.PrepareRecords(shardID, records) {
 		scratch.Apply(&prepared, records[i].Timestamp)
-		if next := scratch.GetRegistry(); next == nil || !slices.Equal(next.ListSetDigests(), signers.ListSetDigests()) {
-			moveErr = fmt.Errorf("its record at position %d changes the registry's own replicas, and has no signed head", records[i].Position)
+		if next := scratch.GetRegistry(); next == nil || !slices.Equal(next.ListSetDigests(), signers.ListSetDigests()) && !c.canSignHeadOf(next) {
+			moveErr = fmt.Errorf("its record at position %d changes the registry's own replicas to a set of which no majority runs a replica, and has no signed head", records[i].Position)
 			break
 		}
 		usable.Records, usable.LastChainHash, last = entry.AppendRecord(usable.Records, records[i]), scratch.GetChainHash(), records[i].Position
@@ -100,6 +101,19 @@ func (c *collector) addCopiedPage(ctx context.Context, extension *Extension, pag
 	}
 	extension.History, extension.batches = newHistory(state, roots), batches
 	return moveErr
+}
+
+// canSignHeadOf reports whether the live replicas of the node's registry are a majority of each open set of planned.
+// No other node takes part before it has a head that such a majority has signed.
+func (c *collector) canSignHeadOf(planned *registry.State) bool {
+	current, _ := c.Registry.GetShard(c.Registry.GetName())
+	later, _ := planned.GetShard(current.Name)
+	return !slices.ContainsFunc(later.ListOpenSets(), func(set registry.ReplicaSet) bool {
+		signers := slices.DeleteFunc(slices.Clone(set.Nodes), func(number uint16) bool {
+			return !current.HasReplicaOn(number) || !slices.Contains(c.LiveNodes, number)
+		})
+		return len(signers) <= len(set.Nodes)/2
+	})
 }
 
 // checkDamagedCopies fails if a damaged copy may have records after plan, unless the request names plan's end. Heads accept only

@@ -16,9 +16,10 @@ import (
 // it may lose. The Plan is nil if the shard cannot resume on this node at all. Decide does no I/O.
 func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refusal error) {
 	d := decision{evidence, request}
+	answersErr := cmp.Or(d.RemovedNodesErr, d.Survey.CheckAnswers())
 	plan, err := d.selectLocalRecords()
 	if err != nil {
-		return nil, cmp.Or(d.Survey.CheckAnswers(), err)
+		return nil, cmp.Or(answersErr, err)
 	}
 	extensionErr := d.selectExtension(plan)
 	plan.DiscardedPosition = d.findDiscardedPosition(plan)
@@ -36,9 +37,9 @@ func Decide(evidence *Evidence, request replica.RecoveryRequest) (_ *Plan, refus
 	}
 	lossErr := cmp.Or(salvageErr, recencyErr, d.checkGap(plan), extensionErr, d.checkAppliedLoss(plan), d.checkWithPeers(plan), d.checkDamagedCopies(plan), d.checkStoredShards(plan))
 	if recencyErr != nil {
-		return nil, cmp.Or(d.Survey.CheckAnswers(), d.addLaterRegistry(lossErr))
+		return nil, cmp.Or(answersErr, d.addLaterRegistry(lossErr))
 	}
-	return plan, cmp.Or(d.Survey.CheckAnswers(), d.addLaterRegistry(d.checkObjectStore(plan, lossErr)), d.checkRegistry(plan))
+	return plan, cmp.Or(answersErr, d.addLaterRegistry(d.checkObjectStore(plan, lossErr)), d.checkRegistry(plan))
 }
 
 type decision struct {

@@ -24,6 +24,8 @@ type Evidence struct {
 	NodeName string
 	// StoredShards is that of NodeEvidence.
 	StoredShards map[entry.ShardName]string
+	// RemovedNodesErr is that of NodeEvidence.
+	RemovedNodesErr error
 	// LaterRegistryErr, unless nil, is why a longer registry may yet replace the one that places this data shard.
 	LaterRegistryErr error
 	Survey           Survey

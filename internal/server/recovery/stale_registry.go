@@ -15,7 +15,7 @@ import (
 const StaleRegistryReason = "would resume under a registry that a longer one may replace"
 
 // ErrRegistryRefused is the Evidence.LaterRegistryErr of NodeEvidence.IsRegistryRefused. No flag of the data shard overrides it.
-var ErrRegistryRefused = errors.New("the registry has not resumed with the given heads and flags")
+var ErrRegistryRefused = errors.New("the registry has no leader, or has not resumed with the given heads and flags")
 
 // findLaterRegistry returns a sign that the registry's own recovery may add records to the node's copy, or nil.
 func (c *collector) findLaterRegistry(ctx context.Context) error {
@@ -63,7 +63,7 @@ func (c *collector) findLaterMove(ctx context.Context, end batch.Anchor) error {
 	return nil
 }
 
-// addLaterRegistry adds LaterRegistryErr to lossErr, since the position that lossErr offers also overrides checkRegistry.
+// addLaterRegistry adds LaterRegistryErr to lossErr, since the position that lossErr offers does not suffice before the registry has resumed.
 func (d *decision) addLaterRegistry(lossErr error) error {
 	if lossErr == nil || d.LaterRegistryErr == nil {
 		return lossErr
@@ -74,16 +74,17 @@ func (d *decision) addLaterRegistry(lossErr error) error {
 }
 
 // checkRegistry fails if a data shard would resume with an accepted loss although its registry may be stale. A longer
-// registry would reject the heads of the nodes that it has replaced, and so their receipts.
+// registry would reject the heads of the nodes that it has replaced, and so their receipts. A request with a position
+// and without IsRegistryRefused comes from a command that has confirmed the registry, and chosen the node by it.
 func (d *decision) checkRegistry(plan *Plan) error {
 	acceptsLoss := d.request.AcceptsLossAfterHeads || d.request.AcceptLossAfter != nil || len(d.request.LostNodes) > 0
-	isRefused, alternative := errors.Is(d.LaterRegistryErr, ErrRegistryRefused), ""
-	if d.LaterRegistryErr == nil || !acceptsLoss || !isRefused && d.request.AcceptsLossAfter(plan.Position) {
+	if d.LaterRegistryErr == nil || !acceptsLoss || !errors.Is(d.LaterRegistryErr, ErrRegistryRefused) && d.request.AcceptsLossAfter(plan.Position) {
 		return nil
 	}
-	if !isRefused {
-		alternative = fmt.Sprintf(", or accept with %s that it may give up the shard's later receipts too", d.formatAcceptance(plan.Position))
-	}
-	return entry.Errorf(entry.CodeUnsafeChange, "shard %s %s: %v; recover %s first%s",
-		d.request.Shard, StaleRegistryReason, d.LaterRegistryErr, entry.GetRegistryName(d.request.Shard.GetCountry()), alternative)
+	return NewStaleRegistryError(d.request.Shard, d.LaterRegistryErr)
+}
+
+// NewStaleRegistryError returns the refusal with StaleRegistryReason for the named data shard.
+func NewStaleRegistryError(name entry.ShardName, cause error) error {
+	return entry.Errorf(entry.CodeUnsafeChange, "shard %s %s: %v; recover %s first", name, StaleRegistryReason, cause, entry.GetRegistryName(name.GetCountry()))
 }

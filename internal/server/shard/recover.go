@@ -86,11 +86,11 @@ func (s *Runner) decideRecovery(ctx context.Context, request *replica.RecoveryRe
 		NodeName: s.getNodeName(s.env.Self), Request: *request, Review: review, Applied: applied, Store: s.store,
 		Genesis: definition.Genesis, ListProposed: s.listUnusedProposals, Registry: state, NodeEvidence: nodeEvidence, Begun: begun,
 		VerifyHead:    func(head proof.Head) error { return state.VerifyHead(s.name, head) },
-		IsSoleReplica: len(state.ListReplicaNodes(s.name)) == 1, MaxReplayedRecords: s.env.MaxReplayedRecords,
+		IsSoleReplica: len(state.ListReplicaNodes(s.name)) == 1, MaxReplayedRecords: s.env.MaxReplayedRecords, LiveNodes: []replica.NodeID{s.env.Self},
 	}
 	nodes := s.ListLivePeers()
 	for i, peer := range s.connectPeers(nodes) {
-		input.Peers = append(input.Peers, peer)
+		input.Peers, input.LiveNodes = append(input.Peers, peer), append(input.LiveNodes, nodes[i].Number)
 		if position := review.GetSalvagedPosition(nodes[i].Number); position != 0 {
 			input.SalvagedPeers = append(input.SalvagedPeers, recovery.SalvagedPeer{NodeName: nodes[i].Name, Records: peer, LastPosition: position})
 		}

@@ -38,19 +38,12 @@ func (o *Operator) RecoverShard(ctx context.Context, name entry.ShardName, optio
 }
 
 func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, options RecoveryOptions) (nodeName string, err error) {
-	status, err := GetShardStatus(ctx, o.Client, name)
-	if err != nil || status.Leader != "" {
+	if err := o.requireRunningRegistry(ctx, name, &options); err != nil {
 		return "", err
 	}
-	// Unless a replica asks for recovery, the shard may only be between two leaders.
-	if !slices.ContainsFunc(status.Problems, func(problem Problem) bool { return problem.Code == "needs_recover" || problem.Code == "unconfirmed" }) {
-		cluster, shard, err := o.fetchShardStateAfterElections(ctx, name)
-		if err != nil {
-			return "", err
-		}
-		if status = cluster.getShardStatus(shard); status.Leader != "" {
-			return "", nil
-		}
+	status, err := o.fetchStatusAfterElections(ctx, name)
+	if err != nil || status.Leader != "" {
+		return "", err
 	}
 	if err := o.waitForUnlistedSeeds(ctx, options); err != nil {
 		return "", fmt.Errorf("recover %s: %w", name, err)
@@ -65,8 +58,11 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 	if err != nil {
 		return "", err
 	}
-	candidates = o.selectAuthorizingCandidates(candidates)
+	candidates, releaseErr := options.excludeEarlierReleases(name, o.selectAuthorizingCandidates(candidates))
 	err = entry.Errorf(entry.CodeNoQuorum, "no replica of %s answers; start a majority of its nodes, even with empty disks", name)
+	if releaseErr != nil && !slices.ContainsFunc(candidates, func(candidate ReplicaStatus) bool { return candidate.report != nil }) {
+		return "", fmt.Errorf("recover %s: %w", name, releaseErr)
+	}
 	// The other replicas take one with a damaged store for empty, so it is asked first, and its refusal is kept.
 	nodeName, damage := o.recoverFromDamagedStore(ctx, name, candidates, options)
 	if nodeName != "" {
@@ -94,9 +90,23 @@ func (o *Operator) resumeShard(ctx context.Context, name entry.ShardName, option
 		err = errors.Join(err, errors.New(damage.Error())) // err alone decides the exit code
 	}
 	if err != nil {
-		return "", fmt.Errorf("recover %s: %w", name, errors.Join(err, exclusions))
+		return "", fmt.Errorf("recover %s: %w", name, errors.Join(err, exclusions, releaseErr))
 	}
 	return nodeName, nil
+}
+
+// fetchStatusAfterElections is GetShardStatus, but waits for a shard that may only be between two leaders.
+func (o *Operator) fetchStatusAfterElections(ctx context.Context, name entry.ShardName) (ShardStatus, error) {
+	status, err := GetShardStatus(ctx, o.Client, name)
+	if err != nil || status.Leader != "" ||
+		slices.ContainsFunc(status.Problems, func(problem Problem) bool { return problem.Code == "needs_recover" || problem.Code == "unconfirmed" }) {
+		return status, err
+	}
+	cluster, shard, err := o.fetchShardStateAfterElections(ctx, name)
+	if err != nil {
+		return ShardStatus{}, err
+	}
+	return cluster.getShardStatus(shard), nil
 }
 
 // rollBackMoveToLostNodes starts the rollback of an open move if lostNodes and empty replicas leave only its old set a majority. The recovered
@@ -172,7 +182,7 @@ func (o *Operator) listRecoveryCandidates(ctx context.Context, status ShardStatu
 	cluster, candidates := fetchNodeStates(ctx, o.Client, state, nodes, string(status.Shard)), slices.Clone(status.Replicas)
 	for _, node := range nodes {
 		if report := findShardReport(cluster.reports[node.Number], status.Shard); report != nil {
-			candidates = append(candidates, ReplicaStatus{Name: node.Name, State: report.State, node: node, report: report})
+			candidates = append(candidates, ReplicaStatus{Name: node.Name, State: report.State, node: node, report: report, maxFeatureLevel: cluster.reports[node.Number].MaxFeatureLevel})
 		}
 	}
 	return candidates, nil

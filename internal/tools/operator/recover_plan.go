@@ -33,11 +33,16 @@ type RecoveryPreview struct {
 	Review   GrantReview
 	// Refusal is why the node would not apply Plan, or "".
 	Refusal string
+	// MovedShards are those to which the Plan of a registry gives other nodes.
+	MovedShards []string
 }
 
 // PlanRecovery returns the plan of the node that would resume the shard. If each would refuse, it returns
 // the longest plan. It changes nothing.
 func (o *Operator) PlanRecovery(ctx context.Context, name entry.ShardName, options RecoveryOptions) (best RecoveryPreview, _ error) {
+	if err := o.requireRunningRegistry(ctx, name, &options); err != nil {
+		return best, err
+	}
 	status, err := GetShardStatus(ctx, o.Client, name)
 	if err != nil || status.Leader != "" {
 		return best, err
@@ -57,7 +62,11 @@ func (o *Operator) PlanRecovery(ctx context.Context, name entry.ShardName, optio
 			if candidate.report == nil || candidate.Name == best.NodeName {
 				continue
 			}
-			switch preview, err := o.planRecoveryOnNode(ctx, candidate.Name, options.buildRequest(name)); {
+			preview, err := o.planRecoveryOnNode(ctx, candidate.Name, options.buildRequest(name))
+			if releaseErr := options.checkRelease(name, candidate.Name, candidate.maxFeatureLevel); releaseErr != nil && preview.Refusal == "" {
+				preview.Refusal = releaseErr.Error()
+			}
+			switch {
 			case entry.GetCode(err) == entry.CodeNotLeader || entry.GetCode(err) == entry.CodeNoQuorum || entry.GetCode(err) == entry.CodeUnsafeChange:
 				failure = err
 			case err != nil:
@@ -86,7 +95,7 @@ func (o *Operator) planRecoveryOnNode(ctx context.Context, nodeName string, reco
 			return preview, err
 		}
 		preview.NodeName, preview.Plan, preview.Review.Position = nodeName, decodeRecoveryPlan(response.Plan), response.Plan.GetPosition()
-		preview.Refusal = response.Refusal
+		preview.Refusal, preview.MovedShards = response.Refusal, response.MovedShards
 		request.FromPosition, err = preview.Review.addPage(nodeName, response.Grants, request.FromPosition)
 		if err != nil || !response.HasMoreGrants || len(response.Grants) == 0 {
 			return preview, err

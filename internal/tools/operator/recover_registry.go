@@ -46,6 +46,9 @@ func (o *Operator) RecoverRegistryOnSeeds(ctx context.Context, options RecoveryO
 		if statuses[index] == nil {
 			continue
 		}
+		if err = options.checkRelease(name, statuses[index].NodeName, statuses[index].MaxFeatureLevel); err != nil {
+			return "", fmt.Errorf("recover %s: %w", name, err)
+		}
 		nodeName, err = statuses[index].NodeName, o.recoverOnSeed(ctx, address, options.buildRequest(name))
 		// These codes come from a seed with another key than the Client's, or without a replica.
 		if code := entry.GetCode(err); code != entry.CodePermissionDenied && code != entry.CodeUnavailable {

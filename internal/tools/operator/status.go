@@ -55,6 +55,8 @@ type ReplicaStatus struct {
 	// latestPosition is the position in report, or in a later answer of the node.
 	latestPosition uint64
 	history        historyMatch
+	// maxFeatureLevel is that of the node's release, or 0.
+	maxFeatureLevel uint32
 }
 
 func (r ReplicaStatus) isVoting() bool { return r.State == StateLeader || r.State == StateFollower }
@@ -228,7 +230,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 	status := ShardStatus{Shard: shard.Name, Problems: []Problem{}}
 	var highestTerm uint64
 	for _, node := range s.registry.ListReplicaNodes(shard.Name) {
-		replica := ReplicaStatus{Name: node.Name, State: StateUnreachable, node: node}
+		replica := ReplicaStatus{Name: node.Name, State: StateUnreachable, node: node, maxFeatureLevel: s.reports[node.Number].GetMaxFeatureLevel()}
 		if nodeReport, isReachable := s.reports[node.Number]; isReachable {
 			replica.State = stateStarting
 			if replica.report = findShardReport(nodeReport, shard.Name); replica.report != nil {
