@@ -14,8 +14,16 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
-	t.Parallel()
+// removedNodeFixture is a stopped country with empty disks. Its older backup has nl/rtm on the node that its newer one has removed.
+type removedNodeFixture struct {
+	cluster            *harness.Cluster
+	remaining, removed *devcluster.Process
+	older, newer       string
+	removedNumber      uint16
+	lastPosition       uint64
+}
+
+func createRemovedNodeFixture(t *testing.T) removedNodeFixture {
 	cluster, older, newer := harness.StartCluster(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1}), t.TempDir(), t.TempDir()
 	replicas, others := partitionNodes(t, cluster, "nl/_registry")
 	remaining, removed := replicas[0], others[0]
@@ -29,19 +37,39 @@ func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
 	cluster.MustRun("", "node", "remove", "nl", removed.Name)
 	cluster.MustRun("", "backup", "nl/*", newer)
 	wipeNodes(t, cluster.Nodes...)
+	return removedNodeFixture{cluster, remaining, removed, older, newer, registered.Number, receipts[2].Position}
+}
+
+func TestRecoverPassesARemovedNodeWithoutNewRecords(t *testing.T) {
+	t.Parallel()
+	f := createRemovedNodeFixture(t)
+	restoreOnNode(f.cluster, f.removed, f.older)
+	f.cluster.MustStart(f.removed)
+	restoreOnNode(f.cluster, f.remaining, f.newer)
+	f.cluster.MustStart(f.remaining)
+	heads := filepath.Join(f.newer, "heads")
+	harness.WaitUntil(t, "the registry resumes", func() bool { return f.cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
+	refusal := "the removed nodes " + f.removed.Name + " still run"
+	testutil.ExpectFailure(t, refusal, waitForRecoverOutcome(t, f.cluster, refusal, "nl/rtm", "--head", heads))
+}
+
+func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
+	t.Parallel()
+	f := createRemovedNodeFixture(t)
+	cluster, remaining, removed, older, newer := f.cluster, f.remaining, f.removed, f.older, f.newer
 	for _, process := range cluster.Nodes {
 		restoreOnNode(cluster, process, older)
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, recovery.StaleRegistryReason, "nl/rtm", "--head", filepath.Join(older, "heads"))
-	waitForRecoverRefusal(t, cluster, recovery.StaleRegistryReason, "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[2].Position))
+	waitForRecoverRefusal(t, cluster, recovery.StaleRegistryReason, "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", f.lastPosition))
 	cluster.ResumeWithoutRegistry(removed, "nl/rtm", filepath.Join(older, "heads", "nl.rtm.head"))
 	cluster.MustRun(`{"key":"interim","type":"gate_in"}`, "append", "nl/rtm")
 
 	wipeNodes(t, remaining)
 	restoreOnNode(cluster, remaining, newer)
 	cluster.MustStart(remaining)
-	heads, number := filepath.Join(newer, "heads"), fmt.Sprint("#", registered.Number)
+	heads, number := filepath.Join(newer, "heads"), fmt.Sprint("#", f.removedNumber)
 	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
 	harness.WaitUntil(t, "recover names the removed node", func() bool {
 		result := cluster.Run("", "recover", "nl/rtm", "--head", heads)

@@ -11,4 +11,4 @@ A paused removed node made a recovery of 16 ports take 17.7 s instead of 8.1 s.
 
 **Still open.** The refusal itself. A node's status has only its applied position, and after a restart its write-ahead log can hold later receipts, so an equal chain hash does not show that it has nothing new.
 
-**Test.** `TestRecoverNamesARemovedNodeThatHasResumedItsShard`.
+**Tests.** `TestRecoverNamesARemovedNodeThatHasResumedItsShard`, and `TestRecoverPassesARemovedNodeWithoutNewRecords`, an expected failure.
