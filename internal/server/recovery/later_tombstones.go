@@ -62,7 +62,7 @@ func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets
 	if len(stored.Histories) > 0 {
 		chosen := chooseHistory(stored.Histories, &stored.StoreContent, c.Request)
 		if chosen.conflict != nil {
-			return nil // The tombstones of an abandoned history erase nothing.
+			return ctx.Err() // The tombstones of an abandoned history erase nothing.
 		}
 		extension := stored.extensions[chosen.index]
 		if err := replayTombstones(ctx, extension.newPageSource(log), replay, extension.Position, tombstones); err != nil {
