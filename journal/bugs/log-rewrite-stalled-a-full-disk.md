@@ -12,4 +12,4 @@ The review suspected a wipe that `Remove` skips after its timeout. That does not
 
 **Test.** `TestLaggingReplicaRewritesNoEntriesThatDoNotFitTheDisk` requests the rewrite directly. A first version with a real wipe kept the node full in two of three runs without the fix, but its setup depended on timing.
 
-**Cost.** On a full disk, the wipe waits until a lagging replica has stored its entries, or is removed.
+**Cost.** On a full disk, the wipe waits until a lagging replica has stored its entries, or is removed. The deferral also [blocked erasures](deferred-rewrite-blocked-an-erasure.md).

@@ -23,7 +23,7 @@ const (
 	// startBallastName is deleted by a start on a full disk: the index and the write-ahead log write when they open.
 	// It is also deleted if the disk is still full without the segments of a replaced replica.
 	startBallastName = "ballast"
-	// authorityBallastName is deleted when a write finds no space. Events are refused long before
+	// authorityBallastName is deleted when a write, or a wipe of the write-ahead log, finds no space. Events are refused long before
 	// that, so its space goes to revocations, tombstones and their compaction.
 	authorityBallastName = "ballast-authority"
 	ballastBytes         = 16 << 20
@@ -75,7 +75,8 @@ func (n *Node) checkSpace() {
 	}
 	n.env.Monitor.SetSpace(level)
 	n.health.recordProblem(n.logger, problemDiskFull, err)
-	if writeErr != nil || err != nil && n.env.Log.GetStatus().StallDuration > diskCheckInterval {
+	isLogWaiting := n.env.TakeDeferredRewrite() || n.env.Log.GetStatus().StallDuration > diskCheckInterval
+	if writeErr != nil || err != nil && isLogWaiting {
 		if err := n.removeBallast(authorityBallastName); err != nil {
 			n.logger.Warn("a ballast file was not deleted", "error", err)
 		}

@@ -105,10 +105,11 @@ func (q *diskQueue) writeRecord(record walRecord, releaseIndex uint64) {
 // Effects.ReleasedWrite passes all earlier ones. They are small if the applied state is stored.
 func (r *Replica) Rewrite() { r.disk.rewriteLog() }
 
-// CountRewriteBytes returns the size of the log's entries that Rewrite would emit.
-func (r *Replica) CountRewriteBytes() int64 {
+// CountRewriteBytes returns the size of the log's entries that Rewrite would emit, and of the committed ones among them.
+func (r *Replica) CountRewriteBytes() (byteCount, committedBytes int64) {
 	lastIndex := r.log.getLastIndex()
-	return int64(r.log.countBytes(min(r.pipeline.storedIndex, lastIndex), lastIndex))
+	storedIndex := min(r.pipeline.storedIndex, lastIndex)
+	return int64(r.log.countBytes(storedIndex, lastIndex)), int64(r.log.countBytes(storedIndex, min(r.state.commit, lastIndex)))
 }
 
 func (q *diskQueue) rewriteLog() {

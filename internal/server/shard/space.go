@@ -170,13 +170,19 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 // rewriteIfItFits runs in the raft task. A large rewrite that finds no space would stall the write-ahead log of every
 // shard, and take all that is freed for it. A small one fits the ballast.
 func (s *Runner) rewriteIfItFits() {
-	byteCount := s.replica.CountRewriteBytes()
-	switch {
-	case byteCount < smallSyncBytes || s.env.Log.HasSpaceFor(byteCount):
+	byteCount, committedBytes := s.replica.CountRewriteBytes()
+	// A committed entry takes its size again in a segment. HasSpaceFor doubles its argument.
+	if byteCount < smallSyncBytes || s.env.Log.HasSpaceFor((byteCount+committedBytes+smallSyncBytes)/2) {
 		s.replica.Rewrite()
-	case s.syncs.rewriteRetry == nil:
+		return
+	}
+	s.env.isRewriteDeferred.Store(true)
+	if s.syncs.rewriteRetry == nil {
 		s.syncs.rewriteRetry = time.AfterFunc(spacePollInterval, func() { s.syncs.requestRelease(true) })
-	default:
+	} else {
 		s.syncs.rewriteRetry.Reset(spacePollInterval)
 	}
 }
+
+// TakeDeferredRewrite reports whether a replica has found no space to rewrite its Raft log since the last call.
+func (e *Environment) TakeDeferredRewrite() bool { return e.isRewriteDeferred.Swap(false) }
