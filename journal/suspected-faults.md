@@ -17,4 +17,3 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Quarantine | Where the fork is evicted, timestamps order a tombstone and an event, so skewed clocks may leave an erased event. `compact` names the directory. |
 | Full disks | Seen three times: a node that was stopped on a full disk exited with 1, twice because it could not write its index. |
 | Flattened copies | A suspended copy's key may still sign a `revoke_key`, and an outage of any shard from feature level 1 may delay every new suspension. |
-| Write-ahead log | A lagging replica's rewrite waits for twice its size in free space. Until then, erased content of the node's other shards may stay in that log beyond the deadline. |
