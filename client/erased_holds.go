@@ -136,6 +136,9 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	report := holdReport{dependencies: map[shardTarget][]string{}, watchesTombstones: map[shardTarget]bool{}, positions: map[entry.ShardName]uint64{}}
 	maps.Copy(report.positions, savedPositions)
 	deciding, err := h.readTargets(ctx, targets, savedPositions, report.positions)
+	if err == nil {
+		deciding, err = h.addPossibleParents(ctx, targets, deciding, report.positions)
+	}
 	if err != nil || len(deciding) == 0 {
 		return report, err
 	}
@@ -187,6 +190,65 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	return report, nil
 }
 
+// listUnnamedShards returns the shards that the erasure does not name, and that a query merges with a named one by the cached registry.
+func (h *holdCheck) listUnnamedShards(ctx context.Context) (shards []entry.ShardName, _ error) {
+	for _, named := range h.namedShards {
+		state, err := h.client.GetCachedRegistry(ctx, named.GetCountry())
+		if err != nil {
+			return nil, err
+		}
+		for port, predecessor := range mapMergedPorts(state, named) {
+			shards = append(shards, port, predecessor)
+		}
+	}
+	slices.Sort(shards)
+	return slices.DeleteFunc(slices.Compact(shards), func(shard entry.ShardName) bool { return slices.Contains(h.namedShards, shard) }), nil
+}
+
+// mapMergedPorts maps each port to its predecessor, if either is named.
+func mapMergedPorts(state *Registry, named entry.ShardName) map[entry.ShardName]entry.ShardName {
+	predecessors := map[entry.ShardName]entry.ShardName{}
+	for _, port := range state.ListDataShards() {
+		if predecessor, found := state.FindPredecessor(port); found && (named == port || named == predecessor) {
+			predecessors[port] = predecessor
+		}
+	}
+	return predecessors
+}
+
+// addPossibleParents adds to deciding the other whole keys of targets that may have a hold through a shard that the erasure does not name.
+// The erasure of a key ends the links of its contents in that shard, even if none of its own events there shows a packing.
+func (h *holdCheck) addPossibleParents(ctx context.Context, targets, deciding []shardTarget, positions map[entry.ShardName]uint64) ([]shardTarget, error) {
+	shards, err := h.listUnnamedShards(ctx)
+	if err != nil || len(shards) == 0 {
+		return deciding, err
+	}
+	var candidates []shardTarget
+	var links []string
+	for _, target := range targets {
+		if row := h.rows[rowAddress{target.shard, target.KeyHash}]; row != nil && target.Position == 0 && !row.IsEmpty() && !row.MayChangeHolds(target.Target) {
+			if h.linkRow(row, target.key); row.link != "" {
+				// The key can also get a hold there later, which no condition covers.
+				row.markMayChangeHolds(target.Target)
+				candidates, links = append(candidates, target), append(links, row.link)
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return deciding, nil
+	} else if err := h.readShipments(ctx, shards, slices.Compact(slices.Sorted(slices.Values(links))), positions); err != nil {
+		return nil, err
+	}
+	for index, target := range candidates {
+		if slices.ContainsFunc(h.histories[links[index]], func(history *rules.History) bool {
+			return history.MayChangeHolds(entry.Target{KeyHash: history.KeyHash})
+		}) {
+			deciding = append(deciding, shardTarget{shard: target.shard, Target: target.Target})
+		}
+	}
+	return deciding, nil
+}
+
 // listParts returns the parts of the erasures of link whose combinations must change no hold.
 // There are none once a planned one may be saved, since a refusal would then leave the erasure saved in part.
 func (h *holdCheck) listParts(comparison *rules.ErasureComparison, link string, isSaved bool) rules.ErasureParts {
@@ -222,10 +284,8 @@ func (h *holdCheck) findCoveredShards(ctx context.Context) error {
 				state = current
 			}
 		}
-		for _, port := range state.ListDataShards() {
-			if predecessor, found := state.FindPredecessor(port); found && (named == port || named == predecessor) {
-				shards, predecessors[port] = append(shards, port, predecessor), predecessor
-			}
+		for port, predecessor := range mapMergedPorts(state, named) {
+			shards, predecessors[port] = append(shards, port, predecessor), predecessor
 		}
 	}
 	h.coveredShards, h.predecessors = slices.Compact(slices.Sorted(slices.Values(shards))), predecessors

@@ -128,13 +128,15 @@ func (r *ErasureRequest) checkPredecessor(ctx context.Context, c *Client, predec
 }
 
 // addHolds sets the Holds, the Tombstones and the OpenHolds of plans, and fails unless check may remove those holds.
-func addHolds(ctx context.Context, check *holdCheck, plans []ErasurePlan) (searchErr error) {
+func addHolds(ctx context.Context, check *holdCheck, plans []ErasurePlan) error {
+	unnamedShards, searchErr := check.listUnnamedShards(ctx)
+	checksAllKeys := len(unnamedShards) != 0 && !check.removable.hasAll()
 	var targets []shardTarget
 	for _, plan := range plans {
 		searchErr = cmp.Or(searchErr, plan.SearchErr)
-		// The plan has read every covered event, so most keys need no second read.
+		// The plan has read every covered event, so most keys need no second read, except for addPossibleParents.
 		for _, match := range plan.Matches {
-			if match.mayAffectHolds {
+			if match.mayAffectHolds || checksAllKeys && match.target.Position == 0 {
 				targets = append(targets, shardTarget{plan.Shard, match.target, match.Key})
 			}
 		}

@@ -40,10 +40,17 @@ type historyRow struct {
 	link string
 	// position is the last one that History reflects.
 	position uint64
-	// mayChangeHolds has the planned targets for which History.MayChangeHolds was true.
+	// mayChangeHolds has the planned targets for which History.MayChangeHolds was true, or that addPossibleParents has checked.
 	mayChangeHolds map[entry.Target]bool
 	// unreadCounts has, by the position of their tombstone, the number of events that may have packed the key, and were erased before they were read.
 	unreadCounts map[uint64]int
+}
+
+func (r *historyRow) markMayChangeHolds(target entry.Target) {
+	if r.mayChangeHolds == nil {
+		r.mayChangeHolds = map[entry.Target]bool{}
+	}
+	r.mayChangeHolds[target] = true
 }
 
 func newHoldHistories(reader *Client) holdHistories {
@@ -99,10 +106,9 @@ func (h *holdHistories) readTargets(ctx context.Context, targets []shardTarget, 
 	for _, target := range targets {
 		row := h.getRow(target)
 		if row.MayChangeHolds(target.Target) {
-			if h.linkRow(row, target.key); row.mayChangeHolds == nil {
-				row.mayChangeHolds = map[entry.Target]bool{}
-			}
-			row.mayChangeHolds[target.Target], deciding = true, append(deciding, shardTarget{shard: target.shard, Target: target.Target})
+			h.linkRow(row, target.key)
+			row.markMayChangeHolds(target.Target)
+			deciding = append(deciding, shardTarget{shard: target.shard, Target: target.Target})
 		} else if savedPositions != nil && row.link == "" && row.mayChangeHolds == nil {
 			delete(h.rows, rowAddress{target.shard, target.KeyHash})
 		}

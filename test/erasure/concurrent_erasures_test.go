@@ -170,8 +170,8 @@ func TestErasureThatAConcurrentOneInAnotherShardWouldMakeHarmfulIsRefused(t *tes
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	cluster.MustRun(formatAggregation("OBSERVE", 2002, "", "tote", "item")+formatAggregation("OBSERVE", 2002, "", "crate", "free")+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
 	position := listRecords(t, cluster, client.Query{Key: []byte("item")})[0].Position
-	requireErasureRefusal(t, cluster, "concurrent erasure", "nl", "--key", "item")
-	requireErasureRefusal(t, cluster, "concurrent erasure", "nl/rtm", "--port-only", "--key", "item")
+	requireErasureRefusal(t, cluster, "which contents", "nl", "--key", "item")
+	requireErasureRefusal(t, cluster, "which contents", "nl/rtm", "--port-only", "--key", "item")
 	requireErasureRefusal(t, cluster, "concurrent erasure", "nl/rtm", "--position", fmt.Sprint(position))
 	cluster.MustRun("", "erase", "nl/rtm", "--port-only", "--key", "free")
 	cluster.MustRun(formatEvent("tote", "customs_release.vet"), "append", "nl/rtm")

@@ -26,11 +26,16 @@ func formatAggregation(action string, year int, further, parent string, children
 func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testing.T) {
 	t.Parallel()
 	packing, hold := formatAggregation("ADD", 2001, "", "PARENT", "CHILD"), formatEvent("PARENT", "customs_hold.vet")
+	copies := strings.SplitAfter(packing, "\n")
+	childCopy, parentCopy := copies[0], copies[1]
 	cases := map[string]struct{ countryEvents, portEvents, arguments string }{
 		"withdrawn-unpacking": {packing + formatAggregation("DELETE", 2002, "", "PARENT", "CHILD"), formatAggregation("DELETE", 2002, declaration, "PARENT", "CHILD") + hold, "nl/* --key CHILD"},
 		"withdrawn-emptying":  {packing + formatAggregation("DELETE", 2002, "", "PARENT") + hold, formatAggregation("DELETE", 2002, declaration, "PARENT"), "nl/* --key CHILD"},
 		"erased-declaration":  {packing + hold, formatAggregation("DELETE", 2002, "", "PARENT", "CHILD") + formatAggregation("DELETE", 2002, declaration, "PARENT", "CHILD"), "nl/rtm --port-only --key PARENT --key CHILD"},
 		"erased-container":    {hold, packing, "nl/rtm --port-only --key PARENT"},
+		"divided-packing":     {parentCopy + hold, childCopy + formatEvent("PARENT", "scanned"), "nl/rtm --port-only --key PARENT"},
+		"only-childs-copy":    {childCopy + formatEvent("PARENT", "scanned"), hold, "nl --key PARENT"},
+		"nested-container":    {formatAggregation("ADD", 2000, "", "PARENT-ship", "PARENT") + formatEvent("PARENT-ship", "customs_hold.vet"), childCopy + formatEvent("PARENT", "scanned"), "nl/rtm --port-only --key PARENT"},
 		"unnamed-port":        {packing, hold, "nl --key CHILD"},
 		"revived-packing":     {packing, formatAggregation("DELETE", 2002, "", "PARENT", "CHILD") + hold, "nl/rtm --port-only --key CHILD"},
 		"repeated-packing":    {"", formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + formatAggregation("ADD", 2101, "", "PARENT", "CHILD") + hold, "nl/rtm --key CHILD"},
@@ -113,6 +118,18 @@ func TestTombstoneIsRefusedForAHoldInAPortThatOpensAfterItsPlan(t *testing.T) {
 	cluster.MustRun(formatPacking("item", "container"), "append", "nl")
 	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
 	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
+	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
+}
+
+func TestTombstoneOfAKeyWithoutPackingsIsRefusedForALaterHoldInAnotherShard(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	testutil.Must(cluster.Client.GetRegistry(t.Context(), "nl"))
+	childCopy := strings.SplitAfter(formatAggregation("ADD", 2001, "", "container", "item"), "\n")[0]
+	cluster.MustRun(childCopy+formatEvent("container", "scanned"), "append", "nl")
+	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"container"}}))
 	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
 	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
 }

@@ -86,7 +86,7 @@ func (s scenario) isErased(history *History) bool {
 
 func (c *ErasureComparison) listHistories(s scenario, key string) (histories []*History) {
 	for _, history := range c.Histories[key] {
-		if !history.isEmpty() && (s.queriedShard == allShards || s.queriedShard == history.Shard || c.Predecessors[s.queriedShard] == history.Shard) {
+		if !history.IsEmpty() && (s.queriedShard == allShards || s.queriedShard == history.Shard || c.Predecessors[s.queriedShard] == history.Shard) {
 			histories = append(histories, history)
 		}
 	}
@@ -246,9 +246,10 @@ func (c *ErasureComparison) listHolds(s scenario, key string) (holds []ChangedHo
 
 // mayChangeContents reports whether a child's link to key can last in only one of two scenarios. No history lists the children,
 // so it compares all that listAncestry reads of a parent: the erasure of its key, and its emptyings.
+// Any key can be a parent, since a packing's copy for the parent can be in another shard or missing.
 func (c *ErasureComparison) mayChangeContents(before, after scenario, key string) bool {
 	if slices.ContainsFunc(c.listHistories(after, key), func(history *History) bool {
-		return after.isErased(history) && history.getKeyErasure() != 0 && history.getState(false).MayBeParent
+		return after.isErased(history) && history.getKeyErasure() != 0
 	}) {
 		return true
 	}

@@ -135,7 +135,8 @@ func (h *History) keepsPackingOrEmptying() bool {
 // getKeyErasure returns the position of the planned erasure of the whole key, or 0.
 func (h *History) getKeyErasure() uint64 { return h.targets[entry.Target{KeyHash: h.KeyHash}] }
 
-func (h *History) isEmpty() bool { return len(h.events) == 0 && h.erasurePosition == 0 }
+// IsEmpty reports whether the key has never had an event.
+func (h *History) IsEmpty() bool { return len(h.events) == 0 && h.erasurePosition == 0 }
 
 // getState returns the row with all facts, before or after the planned erasure.
 func (h *History) getState(isErased bool) *State {
