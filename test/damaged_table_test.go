@@ -1,10 +1,13 @@
 package test
 
 import (
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -36,4 +39,54 @@ func TestRecoverOffersIntactFramesAfterTheEndOfATruncatedTable(t *testing.T) {
 	testutil.RequireNoError(t, os.Truncate(path, headerBytes+5*rowBytes))
 	cluster.MustStart(cluster.Nodes...)
 	requireRecoveryThrough(t, cluster, receipts, 1)
+}
+
+// killBeforeStoreSync kills a sole replica of nl/rtm whose last receipt is only in its write-ahead log, which lacks the genesis.
+func killBeforeStoreSync(t *testing.T) (_ *harness.Cluster, receipts []harness.ResultLine, syncedPosition uint64) {
+	t.Helper()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	process, shardID := cluster.Nodes[0], testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
+	receipts = appendForReceipts(t, cluster, 8)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead log
+	harness.WaitUntil(t, "the node is killed before it syncs its store", func() bool {
+		receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
+		process.Kill()
+		store := testutil.Must(storage.Open(filepath.Join(process.DataDirectory, "storage"), storage.Options{Logger: slog.New(slog.DiscardHandler)}))
+		shard, err := store.OpenShard("nl/rtm", shardID) // removes the unsynced records
+		testutil.RequireNoError(t, errors.Join(err, store.Close()))
+		if syncedPosition = shard.GetSyncedPosition(); syncedPosition < receipts[len(receipts)-1].Position {
+			return true
+		}
+		cluster.MustStart(process)
+		return false
+	})
+	return cluster, receipts, syncedPosition
+}
+
+func TestDamagedTableLosesNoReceiptOfTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	for name, isRemoved := range map[string]bool{"last row": false, "removed table": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, receipts, syncedPosition := killBeforeStoreSync(t)
+			if process := cluster.Nodes[0]; isRemoved {
+				path := testutil.Must(filepath.Glob(filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", "*", "*.table")))[0]
+				testutil.RequireNoError(t, os.Remove(path))
+			} else {
+				corruptRow(t, process, int(syncedPosition))
+			}
+			cluster.MustStart(cluster.Nodes...)
+			testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "--accept-loss-after", "nl/rtm"))
+			requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+			cluster.MustRun("", "audit", "nl/rtm")
+		})
+	}
+}
+
+func TestDamagedStateFilesLoseNoReceiptOfTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster, _, _ := killBeforeStoreSync(t)
+	damageStateFiles(t, cluster.Nodes[0])
+	cluster.MustStart(cluster.Nodes...)
+	testutil.ExpectFailure(t, "no node can link them to its records", waitForRecoverOutcome(t, cluster, "--accept-loss-after", "nl/rtm"))
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
-// salvageShard opens a shard whose state file or last row is damaged, at its last intact record. If the
+// salvageShard opens a shard whose state files or last record are damaged, at its last intact record. If the
 // records do not verify, they stay aside until the run has copied them again.
 func (b *Backup) salvageShard(ctx context.Context, name entry.ShardName, shardID entry.Hash) (*storage.ShardStore, error) {
 	shard, err := b.store.SalvageShard(name, shardID)

@@ -149,8 +149,8 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 		return entry.Errorf(entry.CodeUnsafeChange, "the most recent log, on node %s, lacks positions %d to %d, whose loss was not accepted; "+
 			"bring back a disk or restore a newer backup, or %s", name, end+1, *request.AcceptLossAfter, acceptance)
 	case len(p.damagedQuorum) > 0 && len(p.unlinkedNodes) > 0:
-		return entry.Errorf(entry.CodeUnsafeChange, "the write-ahead logs of nodes %s hold entries that may be receipts after position %d, but no node holds what precedes them; "+
-			"copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), committed, acceptance)
+		return entry.Errorf(entry.CodeUnsafeChange, "the write-ahead logs of nodes %s hold entries that may be receipts after position %d, but no node can link them to its records, "+
+			"because earlier entries or the apply point of a damaged store are lost; copy those disks, then %s", request.formatNodes(p.unlinkedNodes...), committed, acceptance)
 	case request.AcceptsLossAfterHeads:
 	case p.isRestored:
 		return entry.Errorf(entry.CodeNotReady, "node %s was restored to position %d, and later receipts may be lost; %s", name, end, remedy)

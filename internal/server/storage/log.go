@@ -144,7 +144,7 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 	if l.baseFrontier, err = proof.DecodeFrontier(state.BaseFrontier); err != nil {
 		return nil, err
 	}
-	if err := l.recoverFiles(state.HasDamagedEnd); err != nil {
+	if err := l.recoverFiles(&state); err != nil {
 		return nil, err
 	}
 	if l.index, err = store.indexes.OpenIndex(state.ID, state.Base, state.Position); err != nil {
@@ -164,20 +164,20 @@ func openLog(store *Store, shardDirectory string, shardID entry.Hash, state logS
 	return l, nil
 }
 
-// recoverFiles finishes an interrupted compaction, and unless keepsEnd removes everything above the durable position.
-func (l *recordLog) recoverFiles(keepsEnd bool) error {
+// recoverFiles finishes an interrupted compaction, and unless state.HasDamagedEnd removes everything above the durable position.
+func (l *recordLog) recoverFiles(state *logState) error {
 	if err := createDirectory(l.files, l.directory); err != nil {
 		return err
 	}
 	if err := l.replayJournal(); err != nil {
 		return err
 	}
-	if err := l.removeRewriteFiles(); err != nil || keepsEnd {
+	if err := l.removeRewriteFiles(); err != nil || state.HasDamagedEnd {
 		return err
 	}
 	next := l.position + 1
 	if last := l.getSegment(next); last.first <= l.position {
-		if err := errors.Join(l.truncateSegment(last), l.resumeSigners(last), l.files.RemoveAll(last.name+referenceSuffix), l.files.RemoveAll(last.name+pinnedSuffix)); err != nil {
+		if err := errors.Join(l.truncateSegment(last, state), l.resumeSigners(last), l.files.RemoveAll(last.name+referenceSuffix), l.files.RemoveAll(last.name+pinnedSuffix)); err != nil {
 			return err
 		}
 		next = last.last + 1
@@ -185,8 +185,15 @@ func (l *recordLog) recoverFiles(keepsEnd bool) error {
 	return l.removeSegmentsFrom(next)
 }
 
-func (l *recordLog) truncateSegment(last segment) error {
+func (l *recordLog) truncateSegment(last segment, state *logState) error {
 	rows, err := l.readRows(nil, last, l.position, l.position)
+	if err == nil && rows[0].isDamaged() {
+		// A salvage would drop the apply point, which alone links the records to the write-ahead log.
+		l.store.options.Logger.Warn("the last durable row is damaged; rebuilding the final rows from their frames", "file", last.name+tableSuffix, "position", l.position)
+		if err = l.rebuildFinalRows(state); err == nil {
+			rows, err = l.readRows(nil, last, l.position, l.position)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -19,12 +20,8 @@ func (s *ShardStore) prepareSalvagedLog(state logState) (*logState, error) {
 		if end != nil {
 			position, chainHash = end.Position, end.ChainHash
 		}
-		for isComplete := true; isComplete && position < state.Position; {
-			last := files.getSegment(position + 1).last
-			if position, chainHash, err = files.rebuildRows(&state, position, chainHash); err != nil {
-				return nil, err
-			}
-			isComplete = position == last
+		if err := files.rebuildRowsAfter(&state, position, chainHash); err != nil {
+			return nil, err
 		}
 		if end, err = s.findIntactEnd(state); err != nil || end != nil && end.Position == state.Position {
 			return end, err
@@ -39,6 +36,42 @@ func (s *ShardStore) prepareSalvagedLog(state logState) (*logState, error) {
 	}
 	state.HasDamagedEnd = true
 	return &state, nil
+}
+
+// rebuildFinalRows is rebuildRowsAfter from the last intact row, or else from the chain hash before the local segments.
+func (f *logFiles) rebuildFinalRows(state *logState) error {
+	position := state.Position
+	for position > max(state.Base, state.EvictedPosition) {
+		source := f.getSegment(position)
+		rows, err := f.readRows(nil, source, source.first, position)
+		if err != nil {
+			return err
+		}
+		for _, value := range slices.Backward(rows) {
+			if !value.isDamaged() {
+				return f.rebuildRowsAfter(state, position, value.chainHash)
+			}
+			position--
+		}
+	}
+	if position == state.Base {
+		return f.rebuildRowsAfter(state, position, state.BaseChainHash)
+	}
+	evicted, err := f.readReference(f.getSegment(position))
+	if evicted == nil {
+		return err
+	}
+	return f.rebuildRowsAfter(state, position, evicted.LastChainHash)
+}
+
+// rebuildRowsAfter repeats rebuildRows through state.Position, or until it leaves a segment incomplete.
+func (f *logFiles) rebuildRowsAfter(state *logState, position uint64, chainHash entry.Hash) (err error) {
+	for isComplete := true; err == nil && isComplete && position < state.Position; {
+		last := f.getSegment(position + 1).last
+		position, chainHash, err = f.rebuildRows(state, position, chainHash)
+		isComplete = position == last
+	}
+	return err
 }
 
 // rebuildRows durably writes the rows of one segment's consecutive intact frames after position, whose row must be intact. It

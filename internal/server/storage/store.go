@@ -185,7 +185,8 @@ func (s *Store) withReservedName(name entry.ShardName, operation func() (*ShardS
 }
 
 // OpenShard opens a shard as of its last Sync, or creates it empty. Its time does
-// not grow with the history. A *CorruptionError means that both state files, or the last row, are damaged: use SalvageShard.
+// not grow with the history, unless it rebuilds damaged final rows from their frames. A *CorruptionError means that
+// both state files are damaged, or that the frames do not give the last row: use SalvageShard.
 func (s *Store) OpenShard(name entry.ShardName, shardID entry.Hash) (*ShardStore, error) {
 	return s.withReservedName(name, func() (*ShardStore, error) { return openShard(s, name, shardID) })
 }
