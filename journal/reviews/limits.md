@@ -25,12 +25,7 @@ A second model reviewed three more after their authors had fixed what they could
 It rejected four others. For the backlog of revocations and a node that overstates them, a replica could ask that peer for just the keys of a grant.
 An outbox of 9733fbdfae7e could take the lost port's epoch from the operator, and `restore --upload-missing` could read the running replicas' tombstones.
 
-A third model tried to fix two more, and found no design:
-
-| Limit | Why no fix exists | Argument |
-|---|---|---|
-| A repeat that is not queued | An outbox that could append it would give an erased payload to anyone with an earlier backup. | [outbox-stored-the-repeat-of-an-erased-event](../bugs/outbox-stored-the-repeat-of-an-erased-event.md) |
-| An outbox's hashes | Recognizing a repeat offline is the confirmation of a guess, also under an HMAC. | [outbox-kept-a-refused-key](../bugs/outbox-kept-a-refused-key.md) |
+A third model argued that [a repeat that is not queued](../bugs/outbox-stored-the-repeat-of-an-erased-event.md) and [an outbox's hashes](../bugs/outbox-kept-a-refused-key.md) have no fix. A fourth found the designs below, so both stay known issues.
 
 The first also agreed to one clause of these known issues, which stay listed for their other clauses or until those are fixed:
 a signer that was already replaced in a shard; a tombstone that no copy records; a forged reference that is already saved;
@@ -47,6 +42,8 @@ None has been tested.
 | A copy from c66c6c6 that equals its correction | Read the first payload at query time, for an ambiguous row only. |
 | A signer's rotation in another shard | Verify it from that shard's majority, and refuse the key at admission. |
 | Segments before a lost one | Adopt them as a second range, under their stored heads. |
+| An outbox's hashes | Keep only the ID, position and digest, and let a new request compare a repeat with the writer's own entry. |
+| A repeat that is not queued | Spill to disk under a key in memory; across restarts, use a key for each event that a service outside the backup holds. |
 | A kept head at an evicted position | Keep every chain hash on the replicas, at 32 bytes an entry. |
 | Colliding proposals | A wider stream number. |
 | The log's time ahead | A root-signed entry that lowers it after a checkpoint. |
