@@ -40,7 +40,7 @@ func (files NodeFiles) Describe(number uint16) entry.Node {
 	}
 }
 
-// Write fills directory, which must hold no key other than Signer's. The configuration is written last.
+// Write fills directory. It changes nothing if that holds a key other than Signer's. The configuration is written last.
 func (files NodeFiles) Write(directory string) error {
 	if err := fileutil.CreateDirectory(directory); err != nil {
 		return err
@@ -49,6 +49,10 @@ func (files NodeFiles) Write(directory string) error {
 		if err := client.SaveKey(keyPath, files.Signer); err != nil {
 			return err
 		}
+	} else if saved, err := client.LoadKey(keyPath); err != nil {
+		return err
+	} else if saved.GetPublicKey() != files.Signer.GetPublicKey() {
+		return entry.Errorf(entry.CodeAlreadyExists, "%s holds another key, so a concurrent command has written %s", keyPath, directory)
 	}
 	if _, err := files.CA.IssueCertificate(filepath.Join(directory, NodeCertificateFileName), files.Describe(0), DefaultCertificateLifetime); err != nil {
 		return err
