@@ -20,7 +20,7 @@ func newCompactCommand(app *application) *cobra.Command {
 every replica, without waiting for the erasure deadline. It exits with 0 only when all replicas have
 finished. It waits for one that is down, and says so; --timeout bounds the wait. Like erase, for a
 port it also covers its country's shard if that is older. With a wildcard, it also waits until each
-object store has the registry.
+object store has an intact copy of the registry.
 
 Views delete their own copies. A backup is compacted by the next 'chainlog backup'.`,
 		Example: "  chainlog compact nl/rtm\n  chainlog compact 'nl/*' --timeout 10m",
@@ -38,7 +38,7 @@ Views delete their own copies. A backup is compacted by the next 'chainlog backu
 					}
 					return err
 				})...)
-				if err != nil || !strings.Contains(arguments[0], "*") {
+				if err != nil || !strings.Contains(arguments[0], "*") && !shards[0].IsRegistry() {
 					return err
 				}
 				return countryOperator.StoreRegistry(ctx)

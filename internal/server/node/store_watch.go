@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
@@ -10,7 +11,8 @@ import (
 )
 
 // runStoreWatch reads the owner record of each store until ctx ends. Another record means that the store was replaced
-// or handed over, so what the replicas know of it is void, even if their shards are idle.
+// or handed over, so what the replicas know of it is void, even if their shards are idle. An earlier copy of the
+// store has the same record, so each poll also lists the tail of one shard that the node leads.
 func (n *Node) runStoreWatch(ctx context.Context) {
 	if !n.mayBeSuperseded() {
 		return
@@ -18,6 +20,7 @@ func (n *Node) runStoreWatch(ctx context.Context) {
 	_ = objectstore.RunOnEachStore(n.objects, func(storeIndex int, store objectstore.Bucket) error {
 		var previous *objectstore.Ownership
 		var isRecorded bool
+		var listedName entry.ShardName
 		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, ownerPollInterval) {
 			isRecorded = isRecorded || n.recordUsedStore(ctx, storeIndex, store) == nil
 			ownership, err := storage.ReadStoreOwnership(ctx, store)
@@ -25,10 +28,15 @@ func (n *Node) runStoreWatch(ctx context.Context) {
 				continue // The replicas report a store that does not answer.
 			}
 			n.health.recordProblem(n.logger, problemStoreOmitted, n.checkSecondStore(ownership))
-			if previous != nil && ownership != *previous {
+			hasChanged := previous != nil && ownership != *previous
+			hasLoss := hasChanged && ownership.ShowsLossOf(*previous)
+			if hosted := n.findNextLedShard(listedName); hosted != nil && !hasChanged {
+				listedName, hasLoss = hosted.GetName(), hosted.tail.HasLostRecords(ctx, storeIndex)
+			}
+			if hasChanged || hasLoss {
 				for _, hosted := range n.listShards() {
 					hosted.requestStoreVerification()
-					if ownership.ShowsLossOf(*previous) {
+					if hasLoss {
 						hosted.tail.ReportReplacement(storeIndex)
 					}
 				}
@@ -37,6 +45,15 @@ func (n *Node) runStoreWatch(ctx context.Context) {
 		}
 		return nil
 	})
+}
+
+// findNextLedShard returns the shard that the node leads and whose name cyclically follows previous, or nil.
+func (n *Node) findNextLedShard(previous entry.ShardName) *hostedShard {
+	led := slices.DeleteFunc(n.listShards(), func(hosted *hostedShard) bool { return !hosted.LeadsShard() })
+	if len(led) == 0 {
+		return nil
+	}
+	return led[max(0, slices.IndexFunc(led, func(hosted *hostedShard) bool { return hosted.GetName() > previous }))]
 }
 
 // requestStoreVerification makes the replica compare the stores with its history again. It requires an object store.

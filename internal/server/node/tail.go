@@ -39,9 +39,8 @@ func (n *Node) newTailRegistry(name entry.ShardName) *archive.Registry {
 		return nil
 	}
 	state := n.registry.GetVersion().State
-	definition, _ := state.GetShard(name)
 	return &archive.Registry{
-		CreatedAt: definition.CreatedAt, Store: n.registry.GetStore(),
+		Store: n.registry.GetStore(),
 		GetHead: func() (uint64, []byte) {
 			if version := n.registry.GetVersion(); n.checkAllowlistIsKnown() == nil {
 				return version.Size, version.Note
@@ -68,7 +67,7 @@ func (h *hostedShard) listTailProblems() (problems []*api.Problem) {
 
 // listStoreProblems attributes all problems to another owner for as long as the uploader does, which can outlast a handover.
 func listStoreProblems(shard entry.ShardName, storeName string, status archive.Status) (problems []*api.Problem) {
-	if max(status.Age, status.UnverifiedAge) > maxArchiveAge || status.IsRefilling || status.IsUnlisted {
+	if max(status.Age, status.UnverifiedAge, status.RegistryAge) > maxArchiveAge || status.IsRefilling || status.IsUnlisted {
 		message := fmt.Sprintf("%s has lacked the records after position %d for %s, so the loss of all disks would lose them", storeName, status.Position, status.Age.Round(time.Second))
 		switch {
 		case status.IsUnlisted:
@@ -76,6 +75,8 @@ func listStoreProblems(shard entry.ShardName, storeName string, status archive.S
 		case status.Age > maxArchiveAge:
 		case status.IsRefilling:
 			message = storeName + " has been emptied or replaced, and may still lack records that it had"
+		case status.RegistryAge > maxArchiveAge:
+			message = fmt.Sprintf("%s has lacked the registry that verifies the shard's records for %s (%v)", storeName, status.RegistryAge.Round(time.Second), status.RegistryErr)
 		default:
 			message = fmt.Sprintf("%s or the shard's history changed %s ago, and the replica has not yet verified its records", storeName, status.UnverifiedAge.Round(time.Second))
 		}
@@ -121,7 +122,11 @@ func (s *adminService) StoreRecords(ctx context.Context, request *connect.Reques
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxArchiveAge)
 	defer cancel()
-	switch err := hosted.tail.StoreThrough(ctx, request.Msg.MinPosition); {
+	storeThrough := hosted.tail.StoreThrough
+	if hosted.GetName().IsRegistry() {
+		storeThrough = hosted.tail.RepairThrough // Compact reads the tail of every other shard.
+	}
+	switch err := storeThrough(ctx, request.Msg.MinPosition); {
 	case errors.Is(err, objectstore.ErrNotOwner):
 		response.Problem = &api.Problem{Code: "store_not_owned", Message: err.Error()}
 	case err != nil:

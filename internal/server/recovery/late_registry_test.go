@@ -8,7 +8,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
@@ -28,6 +27,7 @@ func startMovedShard(t *testing.T, storedPosition uint64) *movedShard {
 	s.owner = startArchivingNodeWithRegistry(t, history, bucket, &archive.Registry{
 		Name: registry.Name, ID: registry.ID, GetPosition: func() uint64 { return history.Country.GetRegistry().GetPosition() },
 		GetChainHash: func(position uint64) (entry.Hash, error) { return registry.GetChainHash(position), nil },
+		GetHead:      func() (uint64, []byte) { return 0, nil }, // The node withholds its copy, so only registryOwner uploads it.
 		FindUploaders: func() *archive.UploaderGroup {
 			s.onWait()
 			return nil
@@ -96,34 +96,53 @@ func TestSegmentsAndTombstonesWaitForTheStoredRegistry(t *testing.T) {
 }
 
 // uploadNewPort stores the registry of stored. It then uploads a port of country from a node that has only a copy of the registry.
-func uploadNewPort(t *testing.T, stored *logtest.Log, country *logtest.Country) (port *logtest.Log, bucket objectstore.Bucket, earlierNames []string) {
-	bucket = archiveHistory(t, uploadHistories(t), stored)
+func uploadNewPort(t *testing.T, stored *logtest.Log, country *logtest.Country) (owner *archivingNode, earlierNames []string) {
+	bucket := archiveHistory(t, uploadHistories(t), stored)
 	earlierNames = listObjectNames(t, bucket, "tails/nl._registry")
-	port = appendEventsThrough(country.CreateShard("nl/ams"), 3)
+	port := appendEventsThrough(country.CreateShard("nl/ams"), 3)
 	registry, head := country.Registry, country.Registry.GetHead()
 	copied := startRestoredNode(t, registry, head.Size, bucket).shard
-	owner := startArchivingNodeWithRegistry(t, port, bucket, &archive.Registry{
-		Name: registry.Name, ID: registry.ID, CreatedAt: head.Size, Store: copied, GetHead: func() (uint64, []byte) { return head.Size, head.Encode() },
+	owner = startArchivingNodeWithRegistry(t, port, bucket, &archive.Registry{
+		Name: registry.Name, ID: registry.ID, Store: copied, GetHead: func() (uint64, []byte) { return head.Size, head.Encode() },
+		GetPosition: func() uint64 { return head.Size }, GetChainHash: copied.GetChainHash,
 	})
 	owner.storeThrough(port.GetPosition())
 	testutil.RequireNoError(t, owner.uploader.UploadThrough(t.Context(), port.GetPosition()))
-	return port, bucket, earlierNames
+	return owner, earlierNames
 }
 
 func TestFirstChunkOfAPortStoresItsCreation(t *testing.T) {
 	t.Parallel()
 	country := logtest.NewLog(t).Country
-	port, bucket, _ := uploadNewPort(t, country.Registry, country)
-	requireRestore(t, country.Registry, bucket)
-	requireRestore(t, port, bucket)
+	owner, _ := uploadNewPort(t, country.Registry, country)
+	requireRestore(t, country.Registry, owner.objects)
+	requireRestore(t, owner.history, owner.objects)
 }
 
 func TestPortAddsNoChunkToAnotherHistoryOfTheRegistry(t *testing.T) {
 	t.Parallel()
 	country := logtest.NewLog(t).Country
-	port, bucket, earlierNames := uploadNewPort(t, country.BranchRegistry("other.invalid:7400").Registry, country)
+	owner, earlierNames := uploadNewPort(t, country.BranchRegistry("other.invalid:7400").Registry, country)
+	port, bucket := owner.history, owner.objects
 	if names := listObjectNames(t, bucket, "tails/nl._registry"); !slices.Equal(names, earlierNames) {
 		t.Errorf("the stored registry has the chunks %q, expected %q", names, earlierNames)
 	}
 	requireRestore(t, port, bucket)
+}
+
+func TestStatusReportsAFailedUploadOfTheRegistryUntilOneSucceeds(t *testing.T) {
+	t.Parallel()
+	country := logtest.NewLog(t).Country
+	owner, foreignNames := uploadNewPort(t, country.BranchRegistry("other.invalid:7400").Registry, country)
+	if status := owner.uploader.GetStatus(); status.RegistryErr == nil || status.RegistryAge <= 0 {
+		t.Fatalf("the status is %+v, although the store lacks the registry", status)
+	}
+	for _, name := range foreignNames {
+		testutil.RequireNoError(t, owner.objects.Delete(t.Context(), name))
+	}
+	testutil.RequireNoError(t, owner.uploader.UploadThrough(t.Context(), owner.history.GetPosition()))
+	if status := owner.uploader.GetStatus(); status.RegistryErr != nil || status.RegistryAge != 0 {
+		t.Errorf("the status is %+v after the upload of the registry", status)
+	}
+	requireRestore(t, country.Registry, owner.objects)
 }

@@ -28,7 +28,7 @@ func (o *Operator) TakeOverStore(ctx context.Context, shard entry.ShardName) (ep
 	return response.GetEpoch(), err
 }
 
-// StoreRegistry returns once each object store that the cluster owns holds the registry, without which it restores
+// StoreRegistry returns once each object store that the cluster owns holds the registry intact, without which it restores
 // nothing. It does nothing for a key that may only erase, since the registry has no erasable content.
 func (o *Operator) StoreRegistry(ctx context.Context) error {
 	return o.waitUntil(ctx, func() (string, error) {

@@ -18,6 +18,14 @@ func (u *Uploader) EraseThrough(ctx context.Context, position uint64) error {
 	return u.StoreThrough(ctx, position)
 }
 
+// RepairThrough is StoreThrough that first reads every tail object, and replaces the damaged ones.
+func (u *Uploader) RepairThrough(ctx context.Context, position uint64) error {
+	if err := u.eraseThrough(ctx, position, false); err != nil {
+		return err
+	}
+	return u.StoreThrough(ctx, position)
+}
+
 func (u *Uploader) eraseThrough(ctx context.Context, position uint64, abortsUploads bool) error {
 	// To any but the owner, an unknown object may be live data.
 	err := u.config.CheckOwnership(ctx)

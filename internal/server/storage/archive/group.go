@@ -74,9 +74,19 @@ func (g *UploaderGroup) ReportReplacement(storeIndex int) {
 	g.uploaders[storeIndex].ReportReplacement()
 }
 
+// HasLostRecords is Uploader.HasLostRecords for the store with storeIndex.
+func (g *UploaderGroup) HasLostRecords(ctx context.Context, storeIndex int) bool {
+	return g.uploaders[storeIndex].HasLostRecords(ctx)
+}
+
 // StoreThrough is Uploader.StoreThrough.
 func (g *UploaderGroup) StoreThrough(ctx context.Context, position uint64) error {
 	return g.runOnEach(func(u *Uploader) error { return u.StoreThrough(ctx, position) })
+}
+
+// RepairThrough is Uploader.RepairThrough.
+func (g *UploaderGroup) RepairThrough(ctx context.Context, position uint64) error {
+	return g.runOnEach(func(u *Uploader) error { return u.RepairThrough(ctx, position) })
 }
 
 // EraseThrough is Uploader.EraseThrough.

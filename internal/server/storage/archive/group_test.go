@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -157,4 +158,27 @@ func TestReplacedStoreIsReportedUntilItHasItsRecordsAgain(t *testing.T) {
 	requireRefilling(true)
 	testutil.RequireNoError(t, r.UploadThrough(t.Context(), position))
 	requireRefilling(false)
+}
+
+func TestLostChunkIsDetectedOnce(t *testing.T) {
+	r := startSoleReplica(t, logtest.NewLog(t), newMarkedBucket(t))
+	requireLoss := func(expected bool) {
+		t.Helper()
+		if r.HasLostRecords(t.Context()) != expected {
+			t.Fatalf("HasLostRecords is %t with the status %+v", !expected, r.GetStatus())
+		}
+	}
+	testutil.RequireNoError(t, r.UploadThrough(t.Context(), r.appendEvents(10)))
+	earlierObjects, position := maps.Clone(r.bucket.objects), r.appendEvents(10)
+	requireLoss(false)
+	testutil.RequireNoError(t, r.UploadThrough(t.Context(), position))
+	requireLoss(false)
+	r.bucket.objects = earlierObjects
+	requireLoss(true)
+	r.ReportReplacement()
+	requireLoss(false)
+	testutil.RequireNoError(t, r.maintainIfDue(t.Context()))
+	if requireLoss(false); !r.GetStatus().IsRefilling {
+		t.Fatal("the status does not report the lost chunk")
+	}
 }

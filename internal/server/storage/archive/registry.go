@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,24 +24,52 @@ type Registry struct {
 	GetChainHash func(position uint64) (entry.Hash, error)
 	// FindUploaders returns those of the node's replica of the registry, or nil.
 	FindUploaders func() *UploaderGroup
-	// CreatedAt is the position of the entry that created the Uploader's shard.
-	CreatedAt uint64
 	// Store has the copy's records. GetHead returns their signed head, or a size of 0 while the node withholds them.
 	Store   *storage.ShardStore
 	GetHead func() (size uint64, note []byte)
 }
 
-// storeCreation uploads the node's registry if the store lacks the shard's creation, without which no chunk of the shard
-// restores. The registry's replicas may be on other nodes, and upload later or never.
-func (u *Uploader) storeCreation(ctx context.Context) error {
+// registryCheck identifies a state of the node's registry, and a store until the next RequestVerification.
+type registryCheck struct {
+	position                 uint64
+	chainHash                entry.Hash
+	verificationRequestCount uint64
+}
+
+// storeRegistry uploads the node's registry if the store lacks its last change, which may be the shard's creation or the
+// replica set that signs its heads. The registry's replicas may be on other nodes, and upload later or never.
+// A failure only starts Status.RegistryAge, since a backup of the registry would still make the shard's chunks usable.
+func (u *Uploader) storeRegistry(ctx context.Context) {
 	registry := u.config.Registry
-	if registry == nil || registry.CreatedAt <= entry.GenesisPosition || u.isCreationStored.Load() {
-		return nil
+	if registry == nil {
+		return
 	}
+	check := registryCheck{position: registry.GetPosition()}
 	size, note := registry.GetHead()
-	if size < registry.CreatedAt {
-		return nil
+	if size < check.position {
+		return
 	}
+	check.chainHash, _ = registry.GetChainHash(check.position) // uploadRegistry reads it too.
+	u.mutex.Lock()
+	check.verificationRequestCount = u.verificationRequestCount
+	isStored := check == u.storedRegistry && u.registryMissingSince.IsZero()
+	u.mutex.Unlock()
+	if isStored {
+		return
+	}
+	err := u.uploadRegistry(ctx, check.position, size, note)
+	u.updateStatus(func(status *Status) {
+		if status.RegistryErr = err; err == nil {
+			u.storedRegistry, u.registryMissingSince = check, time.Time{}
+		} else {
+			u.registryMissingSince = cmp.Or(u.registryMissingSince, time.Now())
+		}
+	})
+}
+
+// uploadRegistry fails unless the store then has the node's registry up to position. size and note are its head.
+func (u *Uploader) uploadRegistry(ctx context.Context, position, size uint64, note []byte) error {
+	registry := u.config.Registry
 	// The shard's ownership includes that of the registry, which has no tombstones to confirm.
 	r, err := NewUploader(Config{
 		Location: Location{Bucket: u.config.Bucket, Shard: registry.Name, ShardID: registry.ID}, CheckOwnership: u.config.CheckOwnership, Store: registry.Store,
@@ -50,11 +79,10 @@ func (u *Uploader) storeCreation(ctx context.Context) error {
 		return err
 	}
 	// Only the registry's replicas can tell whether another history or the copy is the abandoned one.
-	if len(r.unknownNames) == 0 && len(r.unreadableNames) == 0 {
-		err = r.appendThrough(ctx, registry.CreatedAt)
+	if names, end := slices.Concat(r.unknownNames, r.unreadableNames), r.findStoredPosition(); len(names) > 0 && end < position {
+		return fmt.Errorf("it ends at position %d, expected at least %d, and %s may be of another history", end, position, names[0])
 	}
-	u.isCreationStored.Store(r.findStoredPosition() >= registry.CreatedAt)
-	return err
+	return r.appendThrough(ctx, position)
 }
 
 // waitForRegistry returns once the store's registry verifies every head that the replica has verified. A restore has no

@@ -218,6 +218,7 @@ func (r *round) appendThrough(ctx context.Context, position uint64) error {
 
 // uploadChunk uploads the records from position first on, at most to position to, and returns the last one's position.
 func (r *round) uploadChunk(ctx context.Context, head proof.Head, first, to uint64) (uint64, error) {
+	r.storeRegistry(ctx) // The registry that has verified head may be newer than the round.
 	store, isRewrite := r.config.Store, first <= r.publishPosition()
 	r.generation++
 	uploaded := chunk{first: first, erasedPosition: head.Size, generation: r.generation, nonce: rand.Uint32()}

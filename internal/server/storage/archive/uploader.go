@@ -81,6 +81,9 @@ type Status struct {
 	UnverifiedAge time.Duration
 	// IsRefilling means that the store may lack records which it had before ReportReplacement.
 	IsRefilling bool
+	// RegistryAge is the time for which the upload of the node's registry has failed with RegistryErr, or 0. Meanwhile Position may be too high.
+	RegistryAge time.Duration
+	RegistryErr error
 	// Err is the failure of the last step that used the store.
 	Err error
 	// IsErasureLate means that the erasure has failed for Config.ErasureInterval.
@@ -107,7 +110,6 @@ type Uploader struct {
 	uploadSlot, maintenanceSlot *semaphore.Weighted
 	roundCount                  atomic.Uint64
 	isCleanupDue                atomic.Bool
-	isCreationStored            atomic.Bool
 	// mayKeepDeletedObjects is false after a successful erasure, which includes objectstore.Bucket.CheckDeletion.
 	mayKeepDeletedObjects atomic.Bool
 
@@ -134,6 +136,9 @@ type Uploader struct {
 	verificationRequestCount uint64
 	// replacedPosition is status.Position at ReportReplacement until the store is verified to have it again, and otherwise 0.
 	replacedPosition uint64
+	// storedRegistry is the last success of storeRegistry, and registryMissingSince the time of the first failure after it.
+	storedRegistry       registryCheck
+	registryMissingSince time.Time
 }
 
 type observedHead struct {
@@ -158,7 +163,25 @@ func (u *Uploader) RequestVerification() {
 	u.verificationRequestCount++
 }
 
-// ReportReplacement is RequestVerification for a store that has lost its owner record, and so probably its other objects.
+// HasLostRecords lists the tail, and reports whether it ends before Status.Position. It is false while a verification
+// is requested, and if the store does not answer.
+func (u *Uploader) HasLostRecords(ctx context.Context) bool {
+	u.mutex.Lock()
+	expected, isRequested := u.status.Position, !u.unverifiedSince.IsZero()
+	u.mutex.Unlock()
+	if isRequested || expected == 0 {
+		return false
+	}
+	// A listing during a merge may miss both a chunk and its successor.
+	for range 2 {
+		if found, err := u.config.listTailObjects(ctx); err != nil || findContiguousEnd(found.chunks, found.getStartPosition()) >= expected {
+			return false
+		}
+	}
+	return true
+}
+
+// ReportReplacement is RequestVerification for a store that has lost its owner record or a chunk, and so probably other objects.
 func (u *Uploader) ReportReplacement() {
 	u.RequestVerification()
 	u.mutex.Lock()
@@ -178,6 +201,9 @@ func (u *Uploader) GetStatus() Status {
 	}
 	if !u.unverifiedSince.IsZero() && !isBackfilling {
 		status.UnverifiedAge = time.Since(u.unverifiedSince)
+	}
+	if !u.registryMissingSince.IsZero() {
+		status.RegistryAge = time.Since(u.registryMissingSince)
 	}
 	// A recovery may have shortened the history.
 	if size, _ := u.config.GetHead(); u.unverifiedSince.IsZero() && status.Position >= min(u.replacedPosition, size) {
@@ -350,6 +376,9 @@ func (u *Uploader) uploadIfDue(ctx context.Context) error {
 	if isLeader {
 		delay = uploadDelay
 	}
+	if status.RegistryErr != nil {
+		u.storeRegistry(ctx)
+	}
 	switch {
 	case size == 0 || errors.Is(status.Err, objectstore.ErrNotOwner):
 		return nil
@@ -414,7 +443,7 @@ func (r *round) uploadThrough(ctx context.Context, position uint64) error {
 		}
 	}
 	var err error
-	_ = r.storeCreation(ctx) // A backup of the registry would still make the chunks usable. Its replicas report a failure.
+	r.storeRegistry(ctx)
 	startErr := r.advanceStart(ctx)
 	if !r.isBehindSegments() {
 		err = r.appendThrough(ctx, position)
