@@ -5,8 +5,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -45,22 +47,35 @@ func TestRecoverOffersIntactFramesAfterTheEndOfATruncatedTable(t *testing.T) {
 func killBeforeStoreSync(t *testing.T) (_ *harness.Cluster, receipts []harness.ResultLine, syncedPosition uint64) {
 	t.Helper()
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
-	process, shardID := cluster.Nodes[0], testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
 	receipts = appendForReceipts(t, cluster, 8)
 	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead log
+	later, syncedPosition := appendAndKillBeforeStoreSync(t, cluster)
+	return cluster, append(receipts, later...), syncedPosition
+}
+
+// appendAndKillBeforeStoreSync kills the first node once the last receipt of nl/rtm is in its write-ahead log, but not in its store.
+func appendAndKillBeforeStoreSync(t *testing.T, cluster *harness.Cluster) (receipts []harness.ResultLine, syncedPosition uint64) {
+	t.Helper()
+	process, shardID := cluster.Nodes[0], testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
 	harness.WaitUntil(t, "the node is killed before it syncs its store", func() bool {
 		receipts = append(receipts, appendForReceipts(t, cluster, 3)...)
 		process.Kill()
-		store := testutil.Must(storage.Open(filepath.Join(process.DataDirectory, "storage"), storage.Options{Logger: slog.New(slog.DiscardHandler)}))
-		shard, err := store.OpenShard("nl/rtm", shardID) // removes the unsynced records
-		testutil.RequireNoError(t, errors.Join(err, store.Close()))
-		if syncedPosition = shard.GetSyncedPosition(); syncedPosition < receipts[len(receipts)-1].Position {
+		if syncedPosition = removeUnsyncedRecords(t, process, shardID); syncedPosition < receipts[len(receipts)-1].Position {
 			return true
 		}
 		cluster.MustStart(process)
 		return false
 	})
-	return cluster, receipts, syncedPosition
+	return receipts, syncedPosition
+}
+
+// removeUnsyncedRecords opens the store of nl/rtm on process, which must be stopped, and returns its synced position.
+func removeUnsyncedRecords(t *testing.T, process *devcluster.Process, shardID entry.Hash) uint64 {
+	t.Helper()
+	store := testutil.Must(storage.Open(filepath.Join(process.DataDirectory, "storage"), storage.Options{Logger: slog.New(slog.DiscardHandler)}))
+	shard, err := store.OpenShard("nl/rtm", shardID)
+	testutil.RequireNoError(t, errors.Join(err, store.Close()))
+	return shard.GetSyncedPosition()
 }
 
 func TestDamagedTableLosesNoReceiptOfTheWriteAheadLog(t *testing.T) {
@@ -85,8 +100,63 @@ func TestDamagedTableLosesNoReceiptOfTheWriteAheadLog(t *testing.T) {
 
 func TestDamagedStateFilesLoseNoReceiptOfTheWriteAheadLog(t *testing.T) {
 	t.Parallel()
+	cluster, receipts, _ := killBeforeStoreSync(t)
+	damageStateFiles(t, cluster.Nodes[0])
+	cluster.MustStart(cluster.Nodes...)
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "--accept-loss-after", "nl/rtm"))
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+	cluster.MustRun("", "audit", "nl/rtm")
+}
+
+func TestWriteAheadLogReplacesTheUnsyncedRecordsOfDamagedStateFiles(t *testing.T) {
+	t.Parallel()
+	const headerBytes, rowBytes = 57, 40
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	process, shardID := cluster.Nodes[0], testutil.Must(cluster.Client.GetShardID(harness.NewContext(t), "nl/rtm"))
+	receipts := appendForReceipts(t, cluster, 8)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead log
+	harness.WaitUntil(t, "the node is killed with unsynced rows", func() bool {
+		events := strings.Repeat(`{"key":"large","type":"gate_in","payload":"`+harness.GenerateRandomText(8<<10)+`"}`+"\n", 500)
+		receipts = append(receipts, harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(events, "append", "nl/rtm"))...)
+		process.Kill()
+		directory := filepath.Join(process.DataDirectory, "storage")
+		table := testutil.Must(os.Stat(testutil.Must(filepath.Glob(filepath.Join(directory, "shards", "nl.rtm", "*", "*.table")))[0]))
+		restoreImage := saveImage(t, directory)
+		syncedPosition := removeUnsyncedRecords(t, process, shardID)
+		if restoreImage(); uint64(table.Size()) > headerBytes+syncedPosition*rowBytes {
+			return true
+		}
+		cluster.MustStart(process)
+		return false
+	})
+	damageStateFiles(t, process)
+	cluster.MustStart(process)
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "--accept-loss-after", "nl/rtm"))
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+	cluster.MustRun("", "audit", "nl/rtm")
+}
+
+func TestOutdatedApplyPointCopyLinksNoWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster, _, _ := killBeforeStoreSync(t)
+	process := cluster.Nodes[0]
+	path := filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", "apply-point")
+	outdatedCopy := testutil.Must(os.ReadFile(path))
+	cluster.MustStart(process)
+	appendForReceipts(t, cluster, 3)
+	cluster.MustRun("", "compact", "nl/rtm") // wipes the write-ahead log
+	_, syncedPosition := appendAndKillBeforeStoreSync(t, cluster)
+	testutil.RequireNoError(t, os.WriteFile(path, outdatedCopy, 0o600))
+	damageStateFiles(t, process)
+	cluster.MustStart(process)
+	testutil.RequireNoError(t, checkOfferedPosition(t, cluster, syncedPosition))
+}
+
+func TestDamagedStateFilesAndApplyPointCopyLoseNoReceiptOfTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
 	cluster, _, _ := killBeforeStoreSync(t)
 	damageStateFiles(t, cluster.Nodes[0])
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "shards", "nl.rtm", "apply-point")))
 	cluster.MustStart(cluster.Nodes...)
 	testutil.ExpectFailure(t, "no node can link them to its records", waitForRecoverOutcome(t, cluster, "--accept-loss-after", "nl/rtm"))
 }

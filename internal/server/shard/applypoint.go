@@ -93,6 +93,7 @@ func (s *Runner) storeApplyPoint(onReported func()) error {
 		s.failIfFatal(err)
 		return err
 	}
+	s.copyApplyPoint(point)
 	s.raftCalls.post(func() {
 		s.replica.ReportStored(point)
 		onReported()

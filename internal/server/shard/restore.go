@@ -20,11 +20,12 @@ func IsRestoreInterrupted(store *storage.ShardStore) bool {
 // FinishRestore makes the records in store, which state has verified, those of a restored replica.
 // It has never reached a majority, so it also compacts before it serves any record.
 func FinishRestore(store *storage.ShardStore, state *verifier.Verifier) error {
-	return store.Sync(state.GetPosition(), encodeRestoredPoint(state))
+	return store.Sync(state.GetPosition(), encodeUnconfirmedPoint(replica.EncodeRestoredState(state)))
 }
 
-func encodeRestoredPoint(state *verifier.Verifier) []byte {
-	point := applyPoint{scrub: history.ScrubProgress{CompletedAt: time.Now().UnixMicro()}, applierState: replica.EncodeRestoredState(state)}
+// encodeUnconfirmedPoint returns an apply point without a head, or a time at which the replica was current.
+func encodeUnconfirmedPoint(applierState []byte) []byte {
+	point := applyPoint{scrub: history.ScrubProgress{CompletedAt: time.Now().UnixMicro()}, applierState: applierState}
 	return point.encode()
 }
 

@@ -251,7 +251,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.replica, err = replica.New(config)
 	// A write-ahead log that reaches back to the genesis refills the store by itself.
 	if err == nil && isSalvaged && s.replica.GetStatus().State == replica.StateStale {
-		if point, err = s.restoreSalvagedRecords(); err == nil {
+		if point, err = s.restoreSalvagedRecords(config.Records); err == nil {
 			config.Point = s.applier.GetPoint()
 			s.replica, err = replica.New(config)
 		}
@@ -259,6 +259,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the replica of shard %s: %w", s.name, err), s.store.Close())
 	}
+	s.copyApplyPoint(config.Point)
 	s.compactions = s.newCompactionScheduler(point.currentAt)
 	s.repairer = s.newRepairer(point.scrub)
 	s.publishApplied()

@@ -21,6 +21,7 @@ const (
 // Each type of file starts with its own magic string.
 const (
 	magicState      = "CLST"
+	magicApplyPoint = "CLAP"
 	magicCheckpoint = "CLCP"
 	magicJournal    = "CLJN"
 	magicRecords    = "CLRC"
