@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,7 +104,10 @@ func startNodeWithUncommittedEntries(t *testing.T, freeBytes int64) *cluster {
 	for isFilled := false; !isFilled; {
 		excessBytes := max(requireValue(fileutil.GetFreeBytes(disk))(t)-freeBytes, 0)
 		isFilled = excessBytes <= 32<<20
-		requireValue(filler.Write(make([]byte, min(excessBytes, 32<<20))))(t)
+		// The node may take the last free blocks first.
+		if _, err := filler.Write(make([]byte, min(excessBytes, 32<<20))); freeBytes > 0 || !errors.Is(err, syscall.ENOSPC) {
+			testutil.RequireNoError(t, err)
+		}
 	}
 	return c
 }
