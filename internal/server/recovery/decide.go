@@ -177,6 +177,9 @@ func (d *decision) checkAppliedLoss(plan *Plan) error {
 	if d.CanSkipDamage && plan.Position < d.Log.Position {
 		alternative = fmt.Sprintf(", or keep the later records, of which the other replicas can copy only those from the last checkpoint on, by giving position %d", d.Log.Position)
 	}
+	if conflict := d.Survey.CheckPeersOfRestored(plan.Position, plan.Roots); conflict != nil {
+		alternative += fmt.Sprintf("; but position %d needs more than that flag: %s", plan.Position, entry.AsError(conflict).Message)
+	}
 	return entry.Errorf(entry.CodeUnsafeChange, "the most recent log, on node %s, ends at position %d, but its record at position %d is damaged and no peer repaired it; "+
 		"restore a backup with that record on another node, or copy that disk and accept the loss with %s%s",
 		d.NodeName, d.Log.Position, d.Current.DamagedPosition, d.formatAcceptance(plan.Position), alternative)

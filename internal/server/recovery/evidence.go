@@ -55,6 +55,8 @@ type Survey interface {
 	// CheckRestoredRecency and CheckRestored do the same for records without a Raft log.
 	CheckRestoredRecency(position uint64) error
 	CheckRestored(position uint64, roots map[uint64]entry.Hash) error
+	// CheckPeersOfRestored is the part of CheckRestored that concerns the records of the peers.
+	CheckPeersOfRestored(position uint64, roots map[uint64]entry.Hash) error
 	// CheckUnappliedEntries fails if a peer has entries that a prefix of Evidence.Applied may lack.
 	CheckUnappliedEntries() error
 }

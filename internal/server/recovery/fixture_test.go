@@ -330,3 +330,5 @@ func (testReview) CheckLog(map[uint64]entry.Hash) error              { return ni
 func (testReview) CheckRestoredRecency(uint64) error                 { return nil }
 func (testReview) CheckRestored(uint64, map[uint64]entry.Hash) error { return nil }
 func (testReview) CheckUnappliedEntries() error                      { return nil }
+
+func (testReview) CheckPeersOfRestored(uint64, map[uint64]entry.Hash) error { return nil }

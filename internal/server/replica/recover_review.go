@@ -125,11 +125,8 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 			return entry.Errorf(entry.CodeForkDetected, "the log on node %s has root %s at size %d, but a known head has %s", name, root, head.Size, head.Root)
 		}
 	}
-	for _, peer := range p.peers {
-		if conflict := p.describeConflict(log, peer); conflict != "" && !slices.Contains(request.LostNodes, peer.node) {
-			return entry.Errorf(entry.CodeUnsafeChange, "node %[1]s holds %[3]s that the log on node %[2]s, which ends at position %[4]d, is not known to include; "+
-				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), name, conflict, end)
-		}
+	if refusal := p.checkPeers(log, request); refusal != nil {
+		return refusal
 	}
 	committed := p.findCommittedPosition(log, request.Heads)
 	if committed < end && len(request.InitialLevelNodes) > 0 {
@@ -160,6 +157,17 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 	case slices.ContainsFunc(p.emptiedNodes, func(node NodeID) bool { return !slices.Contains(request.LostNodes, node) }):
 		return entry.Errorf(entry.CodeUnsafeChange, "nodes %s have lost data, and nodes %s have rebooted; if one of those disks is an old image, receipts after position %d may be lost, "+
 			"which no node can rule out; %s", request.formatNodes(p.emptiedNodes...), request.formatNodes(p.rebootedNodes...), committed, remedy)
+	}
+	return nil
+}
+
+// checkPeers fails if a node that request does not name as lost holds data that log may lack.
+func (p *RecoveryPlan) checkPeers(log resumedChain, request *RecoveryRequest) *entry.Error {
+	for _, peer := range p.peers {
+		if conflict := p.describeConflict(log, peer); conflict != "" && !slices.Contains(request.LostNodes, peer.node) {
+			return entry.Errorf(entry.CodeUnsafeChange, "node %[1]s holds %[3]s that the log on node %[2]s, which ends at position %[4]d, is not known to include; "+
+				"to discard them add --lost-node %[1]s, or to keep them stop %[2]s and add --lost-node %[2]s", request.formatNodes(peer.node), request.formatNodes(p.node), conflict, log.getEndPosition())
+		}
 	}
 	return nil
 }

@@ -119,6 +119,11 @@ func (r *RecoveryReview) CheckRestored(position uint64, roots map[uint64]entry.H
 	return convertRefusal(r.plan.survey.restored.checkLog(knownRoots{position, roots, nil}, &r.request))
 }
 
+// CheckPeersOfRestored is the part of CheckRestored that no accepted position overrides: the data of the other nodes.
+func (r *RecoveryReview) CheckPeersOfRestored(position uint64, roots map[uint64]entry.Hash) error {
+	return convertRefusal(r.plan.survey.restored.checkPeers(knownRoots{position, roots, nil}, &r.request))
+}
+
 // CheckUnappliedEntries fails if another node, not named as lost, has entries that a prefix of the log may lack.
 func (r *RecoveryReview) CheckUnappliedEntries() error {
 	for _, peer := range r.plan.peers {
