@@ -79,6 +79,9 @@ func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
 				shards, err := f.Client.ResolveShardList(harness.NewContext(t), string(port))
 				return err == nil && shards[0] == country
 			})
+			if result := f.Run("", "recover", string(country)); result.ExitCode != 0 || len(f.listPositions(country, entry.KindSplit)) > 0 {
+				t.Fatalf("recover has failed or split the country's shard: %s", result)
+			}
 			f.MustStart(f.Nodes[index])
 			f.waitUntilOpen()
 			f.requireSavedIn(port, f.openWriter(f.Client))

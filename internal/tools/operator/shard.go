@@ -191,8 +191,8 @@ func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) err
 	return o.waitUntil(ctx, func() (string, error) {
 		// The port must have a majority before the split. An answer shows that, but only after the port's founding.
 		if !isFounded {
-			status, err := GetShardStatus(ctx, o.Client, port)
-			if isFounded = slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.report.GetPosition() >= entry.GenesisPosition }); !isFounded {
+			var err error
+			if isFounded, err = o.hasGenesis(ctx, port); !isFounded {
 				return fmt.Sprintf("the founding of %s, which needs each of its nodes", port), err
 			}
 		}
@@ -208,6 +208,27 @@ func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) err
 	})
 }
 
+// pendingProbeTimeout lets a caller pass over a silent replica of a port.
+const pendingProbeTimeout = 5 * probeTimeout
+
+// hasGenesis reports whether a replica of shard answers that it has a record.
+func (o *Operator) hasGenesis(ctx context.Context, shard entry.ShardName) (bool, error) {
+	status, err := GetShardStatus(ctx, o.Client, shard)
+	return slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.report.GetPosition() >= entry.GenesisPosition }), err
+}
+
+// awaitsFounding reports whether a majority confirms that port is pending, and no replica has its genesis. Such a port
+// has lost no split, and one would stop its writers. It saves its own after its founding.
+func (o *Operator) awaitsFounding(ctx context.Context, port entry.ShardName) bool {
+	if hasGenesis, err := o.hasGenesis(ctx, port); hasGenesis || err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, pendingProbeTimeout)
+	defer cancel()
+	writeShard, err := o.Client.ResolveWriteShard(ctx, port)
+	return err == nil && writeShard != port
+}
+
 // RepeatLostSplits appends the split of each inheriting port that a recovery of the country's shard has lost.
 func (o *Operator) RepeatLostSplits(ctx context.Context) error {
 	state, err := o.Client.GetCachedRegistry(ctx, o.Country)
@@ -215,7 +236,7 @@ func (o *Operator) RepeatLostSplits(ctx context.Context) error {
 		return err
 	}
 	for _, port := range state.ListShards() {
-		if !port.Inherits || o.hasSplit(ctx, port.Name) {
+		if !port.Inherits || o.hasSplit(ctx, port.Name) || o.awaitsFounding(ctx, port.Name) {
 			continue
 		}
 		if splitErr := o.Client.EnsureSplit(ctx, port.Name); splitErr != nil {
