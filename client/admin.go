@@ -168,7 +168,6 @@ func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key 
 //
 // If the Client may read the shard, a key that already holds the same grant from the Client's key gets
 // no second one: the result is the original receipt. A repeated call therefore finishes an interrupted one.
-// A flattened copy is not the same grant if a revocation has missed it, or has yet to be compared with it.
 func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...entry.Grant) []Result {
 	requests := make([]GrantRequest, len(grants))
 	for i := range grants {
@@ -186,7 +185,7 @@ type GrantRequest struct {
 
 // IssueGrants is Grant for expiries that are computed from the present time, and so differ in a repeated call.
 func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants ...GrantRequest) []Result {
-	results, err := c.findEqualGrants(ctx, shard, grants, true)
+	results, err := c.FindEqualGrants(ctx, shard, grants)
 	if err != nil && entry.GetCode(err) != entry.CodePermissionDenied {
 		return slices.Repeat([]Result{newFailedResult(entry.AsError(err), false)}, len(grants))
 	}
@@ -208,11 +207,6 @@ func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants 
 // FindEqualGrants returns the receipt of each grant that its key already holds from a grant of the
 // Client's key, and a zero Result for the others. A flattened copy that a revocation has missed does not count.
 func (c *Client) FindEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest) ([]Result, error) {
-	return c.findEqualGrants(ctx, shard, grants, false)
-}
-
-// findEqualGrants is FindEqualGrants. With excludesUncompared, no flattened copy counts that a revocation may prove to have missed.
-func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest, excludesUncompared bool) ([]Result, error) {
 	results := make([]Result, len(grants))
 	own, err := c.ListAcceptedGrants(ctx, shard, c.signer.GetPublicKey())
 	if err != nil {
@@ -224,7 +218,7 @@ func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, gra
 	}
 	lookups, lookupCtx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
-	listMissedCopies := sync.OnceValues(func() ([]uint64, error) { return c.listMissedCopies(lookupCtx, shard, excludesUncompared) })
+	listMissedCopies := sync.OnceValues(func() ([]uint64, error) { return c.listMissedCopies(lookupCtx, shard) })
 	for i := range grants {
 		lookups.Go(func() error {
 			held, err := c.listGrants(lookupCtx, shard, newHeldGrantsQuery(grants[i].PublicKey))
@@ -243,21 +237,14 @@ func (c *Client) findEqualGrants(ctx context.Context, shard entry.ShardName, gra
 }
 
 // listMissedCopies returns the flattened copies among ListMissedGrants. It needs no other shard.
-// With includesUncompared, it returns all flattened copies while a revocation awaits its comparison.
-func (c *Client) listMissedCopies(ctx context.Context, shard entry.ShardName, includesUncompared bool) ([]uint64, error) {
-	missed, hasUncomparedCopies, err := c.fetchMissedGrants(ctx, shard, true)
-	includesAll := includesUncompared && hasUncomparedCopies
-	if err != nil || len(missed) == 0 && !includesAll {
+func (c *Client) listMissedCopies(ctx context.Context, shard entry.ShardName) ([]uint64, error) {
+	missed, err := c.ListMissedGrants(ctx, shard, true)
+	if err != nil || len(missed) == 0 {
 		return nil, err
 	}
 	state, err := c.GetConfirmedVerifier(ctx, shard)
 	if err != nil {
 		return nil, err
-	}
-	if includesAll {
-		for _, grant := range state.ListGrants() {
-			missed = append(missed, grant.Position)
-		}
 	}
 	return slices.DeleteFunc(missed, func(position uint64) bool { return !state.GetRevocations().HasIssuerKeys(position) }), nil
 }

@@ -176,21 +176,15 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 // ListMissedGrants returns the positions of the live grants of shard that a revocation was meant to end, without their
 // descendants, as any replica of a majority reports them. It needs the read permission.
 // With omitUncompared, it may lack flattened copies, and needs no other shard.
-func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName, omitUncompared bool) ([]uint64, error) {
-	positions, _, err := c.fetchMissedGrants(ctx, shard, omitUncompared)
-	return positions, err
-}
-
-// fetchMissedGrants is ListMissedGrants, and also reports whether a replica may have omitted flattened copies.
-func (c *Client) fetchMissedGrants(ctx context.Context, shard entry.ShardName, omitUncompared bool) (positions []uint64, hasUncomparedCopies bool, _ error) {
+func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName, omitUncompared bool) (positions []uint64, _ error) {
 	query := newHeldGrantsQuery(c.signer.GetPublicKey())
 	query.includeMissed, query.omitUncompared = true, omitUncompared
 	states, err := c.listAgreedStates(ctx, shard, query, isSameRevokedKey)
 	for _, state := range states {
-		positions, hasUncomparedCopies = append(positions, state.missedGrants...), hasUncomparedCopies || state.hasUncomparedCopies
+		positions = append(positions, state.missedGrants...)
 	}
 	slices.Sort(positions)
-	return slices.Compact(positions), hasUncomparedCopies, err
+	return slices.Compact(positions), err
 }
 
 // findEarlier returns a saved revocation that makes r redundant in a shard where it would end no grant, or nil.

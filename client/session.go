@@ -74,14 +74,13 @@ type writerState struct {
 	endedGrant *entry.Error
 	revokedAt  uint64
 	// unacceptedGrants are the first live grants that the key has not accepted.
-	unacceptedGrants    []*api.UnacceptedGrant
-	successors          *api.Successors
-	formerGrants        []*api.FormerGrant
-	revokedKey          *api.RevokedKey
-	inheritedCreator    uint64
-	missedGrants        []uint64
-	hasUncomparedCopies bool
-	parentKeys          map[uint64][]byte
+	unacceptedGrants []*api.UnacceptedGrant
+	successors       *api.Successors
+	formerGrants     []*api.FormerGrant
+	revokedKey       *api.RevokedKey
+	inheritedCreator uint64
+	missedGrants     []uint64
+	parentKeys       map[uint64][]byte
 	// isPartial reports that the key has further grants.
 	isPartial bool
 	// incompleteAcceptance is not nil if a port could not learn from its country's shard whether the key has accepted further grants.
@@ -314,7 +313,6 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 		s.rootStreams, s.unacceptedGrants = response.GetRootStreams(), response.GetUnacceptedGrants()
 		s.formerGrants, s.successors, s.missedGrants = response.GetFormerGrants(), response.GetSuccessors(), response.GetMissedGrants()
 		s.revokedKey, s.inheritedCreator, s.parentKeys = response.GetRevokedKey(), response.GetInheritedCreator(), response.GetParentKeys()
-		s.hasUncomparedCopies = response.GetHasUncomparedCopies()
 		if ended := response.GetEndedGrant(); ended != nil {
 			s.endedGrant = entry.Errorf(entry.Code(ended.GetCode()), "%s; ask for a new one with 'chainlog grant'", ended.GetMessage())
 			s.revokedAt = response.GetRevokedAt()

@@ -6,9 +6,9 @@
 
 **Cause.** `listMissedCopies` omits the copies whose comparison is pending, so they count as equal grants.
 
-**Fix.** A replica says whether a revocation awaits its comparison. `grant` then counts no flattened copy as equal, and issues a new grant, which a repeated call finds. Waiting for the comparison would fail `grant` during the outage.
-`shard copy-grants` still counts those copies, since it would otherwise double each of them.
+**Open.** Waiting for the comparison would fail each repeated `grant` in the shard during the outage.
 
-**Test.** `TestEqualGrantReplacesACopyThatAwaitsItsComparison`.
+**Undone.** 92321677 counted no flattened copy as equal during a comparison. An independent model-run test showed a worse bug: a repeated `grant` gave a valid copy's key a second grant, without issuer keys.
+That grant outlived a later revocation of the broker, while `status` passed. Before the comparison, a replica cannot tell which copies the revocation concerns.
 
-**Cost.** One field in `GetWriterState`. A valid copy's key gets a second grant if `grant` is repeated during a comparison, also just after a restart. A later revocation of the broker does not end that grant.
+**Test.** `TestEqualGrantReplacesACopyThatAwaitsItsComparison` is the expected failure.

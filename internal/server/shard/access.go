@@ -169,7 +169,7 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments, FetchCountryPins: s.newCountryPinFetcher(ctx, key, request.GetPins())})
 	if err == nil {
 		if request.GetIncludeMissedGrants() {
-			err = s.addMissedGrants(response, request.GetOmitUncomparedCopies())
+			response.MissedGrants, err = s.listMissedGrants(request.GetOmitUncomparedCopies())
 		}
 		return response, err
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -116,15 +115,13 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 	return nil
 }
 
-// addMissedGrants adds to response the grants that the problems revocation_missing and revocation_incomplete name.
-func (s *Runner) addMissedGrants(response *api.GetWriterStateResponse, omitUncompared bool) error {
+// listMissedGrants returns the grants that the problems revocation_missing and revocation_incomplete name.
+func (s *Runner) listMissedGrants(omitUncompared bool) ([]uint64, error) {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	s.updateCopyProblem()
 	copies, err := s.copies.ListMissedCopies(omitUncompared)
-	response.MissedGrants = slices.Concat(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime()))
-	response.HasUncomparedCopies = len(s.copies.GetPendingComparison().Revocations) > 0
-	return err
+	return slices.Concat(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())), err
 }
 
 // AwaitsRevocations implements commit.Target.
