@@ -171,8 +171,10 @@ func (s *Runner) refuseWithoutSpace(submissions []replica.Submission) []replica.
 // shard, and take all that is freed for it. A small one fits the ballast.
 func (s *Runner) rewriteIfItFits() {
 	byteCount, committedBytes := s.replica.CountRewriteBytes()
-	// A committed entry takes its size again in a segment. HasSpaceFor doubles its argument.
-	if byteCount < smallSyncBytes || s.env.Log.HasSpaceFor((byteCount+committedBytes+smallSyncBytes)/2) {
+	// A committed entry takes its size again in a segment, and no file is freed before the other shards have rewritten their entries too.
+	otherBytes := max(s.env.Log.CountNeededBytes()-s.log.CountNeededBytes(), 0)
+	requiredBytes := byteCount + committedBytes + otherBytes + smallSyncBytes
+	if byteCount < smallSyncBytes || s.env.Log.HasSpaceFor(requiredBytes/2) { // HasSpaceFor doubles its argument.
 		s.replica.Rewrite()
 		return
 	}
