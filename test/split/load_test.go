@@ -13,7 +13,7 @@ import (
 )
 
 func TestPortOpensUnderLoadWhileTheCountrysLeaderIsKilled(t *testing.T) {
-	checkOpeningUnderLoad(t, country, func(f *fixture) bool { return len(f.listCountryPositions(entry.KindSplit)) > 0 })
+	checkOpeningUnderLoad(t, country, func(f *fixture) bool { return len(f.listSplitPositions()) > 0 })
 }
 
 func TestPortOpensUnderLoadWhileItsLeaderIsKilled(t *testing.T) {

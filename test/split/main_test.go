@@ -82,9 +82,9 @@ func (f *fixture) configureRegistry(changes ...entry.Change) {
 	testutil.Must(f.Client.Configure(harness.NewContext(f.t), "nl", changes...))
 }
 
-// listCountryPositions returns the positions of the entries of kind in the country's shard.
-func (f *fixture) listCountryPositions(kind entry.Kind) (positions []uint64) {
-	for list, err := range f.Client.FindPositions(harness.NewContext(f.t), country, client.Query{Kind: kind}) {
+// listSplitPositions returns the positions of the splits in the country's shard.
+func (f *fixture) listSplitPositions() (positions []uint64) {
+	for list, err := range f.Client.FindPositions(harness.NewContext(f.t), country, client.Query{Kind: entry.KindSplit}) {
 		testutil.RequireNoError(f.t, err)
 		positions = append(positions, list.Positions...)
 	}
@@ -92,7 +92,7 @@ func (f *fixture) listCountryPositions(kind entry.Kind) (positions []uint64) {
 }
 
 func (f *fixture) getSplitPosition() uint64 {
-	positions := f.listCountryPositions(entry.KindSplit)
+	positions := f.listSplitPositions()
 	if len(positions) != 1 {
 		f.t.Fatalf("nl has splits at positions %v, expected one", positions)
 	}

@@ -72,14 +72,14 @@ func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
 			f.MustRun(harness.FormatEvents("port", 1), "append", string(port))
 
 			// A split would stop the port's writers until the node returns.
-			if result := f.Run("", "shard", "create", string(port), "--timeout", "3s"); result.ExitCode == 0 || len(f.listCountryPositions(entry.KindSplit)) > 0 {
+			if result := f.Run("", "shard", "create", string(port), "--timeout", "3s"); result.ExitCode == 0 || len(f.listSplitPositions()) > 0 {
 				t.Fatalf("shard create has passed or split the country's shard: %s", result)
 			}
 			harness.WaitUntil(t, "the port's reader gets the country's shard", func() bool {
 				shards, err := f.Client.ResolveShardList(harness.NewContext(t), string(port))
 				return err == nil && shards[0] == country
 			})
-			if result := f.Run("", "recover", string(country)); result.ExitCode != 0 || len(f.listCountryPositions(entry.KindSplit)) > 0 {
+			if result := f.Run("", "recover", string(country)); result.ExitCode != 0 || len(f.listSplitPositions()) > 0 {
 				t.Fatalf("recover has failed or split the country's shard: %s", result)
 			}
 			f.MustStart(f.Nodes[index])
