@@ -145,7 +145,7 @@ func (b *s3Bucket) CheckDeletion(ctx context.Context) error {
 		return fmt.Errorf("the server does not report whether bucket %s keeps deleted objects; disable its soft delete, and then add deletion=permanent to the store's URL", b.bucket)
 	}
 	if !versioning.Suspended() {
-		return ignoreCode(err, "NotImplemented")
+		return omitElementName(ignoreCode(err, "NotImplemented"))
 	}
 	return b.visitObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true, WithVersions: true}, func(listed minio.ObjectInfo) error {
 		// A marker has at most one byte.

@@ -26,6 +26,10 @@ func (t errorDocumentTransport) RoundTrip(request *http.Request) (*http.Response
 		return nil, omitQuotedBytes(err)
 	}
 	response.Body = responseBody{response.Body}
+	// The read of an object has no query. Any other successful response is an XML document, or is not parsed.
+	if response.StatusCode == http.StatusOK && request.URL.RawQuery != "" {
+		response.Body = &documentBody{ReadCloser: response.Body}
+	}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
 		return response, nil
 	}
@@ -40,6 +44,36 @@ func (t errorDocumentTransport) RoundTrip(request *http.Request) (*http.Response
 	filtered := *response
 	filtered.Body = io.NopCloser(bytes.NewReader(body))
 	return &filtered, nil
+}
+
+var errUnexpectedDocument = errors.New("the store's response is not the expected XML document")
+
+// documentBody yields a body only if it is empty or well-formed XML, since a syntax error quotes its input.
+type documentBody struct {
+	io.ReadCloser
+	document *bytes.Reader
+}
+
+func (b *documentBody) Read(buffer []byte) (int, error) {
+	if b.document == nil {
+		data, err := io.ReadAll(b.ReadCloser)
+		if err != nil {
+			return 0, err
+		}
+		if len(data) > 0 && xml.Unmarshal(data, new(struct{})) != nil {
+			return 0, errUnexpectedDocument
+		}
+		b.document = bytes.NewReader(data)
+	}
+	return b.document.Read(buffer)
+}
+
+// omitElementName replaces an error that names the root element of another document than the expected one.
+func omitElementName(err error) error {
+	if _, isUnexpected := errors.AsType[xml.UnmarshalError](err); isUnexpected {
+		return errUnexpectedDocument
+	}
+	return err
 }
 
 // omitQuotedBytes truncates the message of err, which may be nil, before its first quotation mark. That is how

@@ -76,6 +76,22 @@ func TestS3ErrorOmitsTheBytesOfAMalformedResponse(t *testing.T) {
 	}
 }
 
+func TestS3ErrorOmitsAnObjectThatReplacesADocument(t *testing.T) {
+	const payload = "consignee"
+	for _, format := range []string{`{"c":"Smith&%s Sons"}`, `<a><%s></a>`, `<?xml version="1.0" encoding="%s"?><a/>`, `<%s/>`} {
+		body := fmt.Sprintf(format, payload)
+		errorsByOperation := listResponseErrors(t, http.StatusOK, body)
+		if errorsByOperation["CheckDeletion"] == nil {
+			t.Errorf("CheckDeletion accepted the response %s", body)
+		}
+		for operation, err := range errorsByOperation {
+			if strings.Contains(fmt.Sprint(err), payload) {
+				t.Errorf("%s returned %v, which has the payload", operation, err)
+			}
+		}
+	}
+}
+
 func TestS3ErrorKeepsTheMessageOfAnErrorDocument(t *testing.T) {
 	const message = "The bucket is over its quota."
 	for operation, err := range listResponseErrors(t, http.StatusBadRequest, "<Error><Code>QuotaExceeded</Code><Message>"+message+"</Message></Error>") {
