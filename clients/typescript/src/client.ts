@@ -6,6 +6,7 @@ import { verifyInheritedHead } from "./inheritance.js";
 import type { SigningKey } from "./keys.js";
 import { verifyConsistency } from "./merkle.js";
 import { getCountry, SHARD_NAME_PATTERN } from "./names.js";
+import { PageLimit, REDUCED_PAGE_SIZE } from "./page_limit.js";
 import { type DecodedRecord, decodePage, type HashedRecord } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Replay } from "./replay.js";
@@ -91,11 +92,12 @@ export class Client {
     let head = await this.getHead(shard);
     const registered = (await this.getRegistry(shard)).getShard(shard);
     const replay = new Replay(createInitialState(registered.id));
+    const pageLimit = new PageLimit();
     for (const note of knownHeads) await this.checkExtension(shard, verifyKeptHead(note, registered), head);
     while (replay.position < head.size) {
       replay.expectHead(head);
       while (replay.position < head.size) {
-        for (const record of await this.fetchPage(shard, replay, head.size)) {
+        for (const record of await this.fetchPage(shard, replay, head.size, pageLimit)) {
           const fields = record.entry?.fields;
           if (fields?.kind === "inherit" && fields.part === "start")
             verifyInheritedHead(await this.getRegistry(shard), record);
@@ -133,13 +135,21 @@ export class Client {
     });
   }
 
-  private async fetchPage(shard: string, replay: Replay, toPosition: bigint): Promise<HashedRecord[]> {
+  private async fetchPage(
+    shard: string,
+    replay: Replay,
+    toPosition: bigint,
+    pageLimit: PageLimit,
+  ): Promise<HashedRecord[]> {
     const country = this.getCountry(shard);
     const { signal, recordChunk } = new TransferDeadline(this.timeoutMs);
     const fromPosition = replay.position + 1n;
     return country.callReplicas(shard, signal, async (endpoint) => {
-      const request = { shard, fromPosition, toPosition, minPosition: toPosition };
-      const { page } = await endpoint.callMethod("ReadService/Read", request, signal, recordChunk);
+      const maxBytes = pageLimit.isReduced ? REDUCED_PAGE_SIZE : 0;
+      const request = { shard, fromPosition, toPosition, minPosition: toPosition, maxBytes };
+      const { page } = await pageLimit.trackResponse(recordChunk, (onChunk) =>
+        endpoint.callMethod("ReadService/Read", request, signal, onChunk),
+      );
       const head = await country.verifyServedHead(shard, page, signal);
       const records = replay.hashRecords(decodePage(page.records, fromPosition));
       const chainHashes = records.map(({ chainHash }) => chainHash);

@@ -27,12 +27,14 @@ export async function closeWhenSilent(
     try {
       await sleep(PROBE_INTERVAL_MS, undefined, { signal });
       const startTime = performance.now();
+      // The chunks of a page show that the node answers, and probes would compete with them on a slow link.
+      if (startTime < endpoint.nextChunkDeadline) continue;
       const hasAnswered = probeNode(endpoint, shard, signal).catch(() => false);
       await Promise.any(listOthers().map((other) => probeNode(other, shard, signal)));
       const timeoutMs = PROBE_INTERVAL_MS + 4 * (performance.now() - startTime);
       if (await Promise.race([hasAnswered, sleep(timeoutMs, false, { signal })])) continue;
       signal.throwIfAborted();
-      endpoint.close();
+      if (endpoint.nextChunkDeadline < startTime) endpoint.close();
     } catch {
       // Either `signal` has aborted, or no other node answers and could take the call.
     }

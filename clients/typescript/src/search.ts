@@ -3,6 +3,7 @@ import { TransferDeadline } from "./deadline.js";
 import { checkErasureClaims, createStubError, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
 import type { Head } from "./head.js";
+import { PageLimit } from "./page_limit.js";
 import { listSpellings } from "./identifier.js";
 import { findKeyProblem } from "./payload.js";
 import { checkListBounds, computeListDigest, KIND_NUMBERS, matchesSelector, type PositionList } from "./positions.js";
@@ -13,6 +14,8 @@ import { verifySignature } from "./signature.js";
 
 /** Signatures are verified on one thread, so a longer response could outlast the deadline of its request. */
 const MAX_REQUESTED_POSITION_COUNT = 200;
+/** A request for records has no limit in bytes, so this stands for a reduced page. */
+const REDUCED_POSITION_COUNT = 8;
 
 /**
  * Selects the entries with an event of `key` and the tombstones that name it, or the entries of `kind`.
@@ -24,6 +27,8 @@ type ListScope = Pick<PositionList, "shardId" | "treeSize" | "selector" | "first
 
 /** Searches one shard. No minority of its replicas can omit, alter or withhold a match. */
 export class Search {
+  private readonly pageLimit = new PageLimit();
+
   constructor(
     private readonly country: Country,
     private readonly shard: Shard,
@@ -128,7 +133,13 @@ export class Search {
     const shard = this.shard.name;
     const { signal, recordChunk } = new TransferDeadline(this.timeoutMs);
     return this.country.callReplicas(shard, signal, async (endpoint, node) => {
-      const response = await endpoint.callMethod("ReadService/GetRecords", { shard, positions }, signal, recordChunk);
+      const request = {
+        shard,
+        positions: this.pageLimit.isReduced ? positions.slice(0, REDUCED_POSITION_COUNT) : positions,
+      };
+      const response = await this.pageLimit.trackResponse(recordChunk, (onChunk) =>
+        endpoint.callMethod("ReadService/GetRecords", request, signal, onChunk),
+      );
       const head = await this.country.verifyServedHead(shard, response, signal);
       const isPrefix =
         response.records.length > 0 && response.records.every(({ position }, index) => position === positions[index]);

@@ -14,6 +14,8 @@ import { MAX_FEATURE_LEVEL, parseJson } from "./schemas.js";
 
 /** A node that sends nothing for this long is abandoned, so that the deadline leaves time for another. */
 const IDLE_TIMEOUT_MS = 3000;
+/** A body arrives in whole TLS records of up to 16 KiB, so the slowest link looks idle for the duration of one. */
+const BODY_IDLE_TIMEOUT_MS = IDLE_TIMEOUT_MS + (16 << 10) / MIN_TRANSFER_BYTES_PER_MS;
 /** A message of 16 MiB in base64, with its JSON framing. */
 const MAX_RESPONSE_SIZE = 24 << 20;
 const REQUEST_HEADERS = { "Content-Type": "application/json", "Chainlog-Feature-Level": String(MAX_FEATURE_LEVEL) };
@@ -25,9 +27,9 @@ export class ConnectionError extends ChainlogError {}
 const encodePem = (der: Buffer) =>
   `-----BEGIN CERTIFICATE-----\n${der.toString("base64")}\n-----END CERTIFICATE-----\n`;
 
-type ChunkListener = TransferDeadline["recordChunk"];
+export type ChunkListener = TransferDeadline["recordChunk"];
 
-async function readBody(response: IncomingMessage, onChunk?: ChunkListener): Promise<string> {
+async function readBody(response: IncomingMessage, onChunk: ChunkListener): Promise<string> {
   const chunks: Buffer[] = [];
   let size = 0;
   let previousTime = performance.now();
@@ -36,7 +38,7 @@ async function readBody(response: IncomingMessage, onChunk?: ChunkListener): Pro
     ensure(size <= MAX_RESPONSE_SIZE, "unavailable", `the response exceeds ${MAX_RESPONSE_SIZE} bytes`);
     chunks.push(chunk);
     const time = performance.now();
-    onChunk?.(chunk.length, time - previousTime);
+    onChunk(chunk.length, time - previousTime);
     previousTime = time;
   }
   return Buffer.concat(chunks).toString();
@@ -44,6 +46,8 @@ async function readBody(response: IncomingMessage, onChunk?: ChunkListener): Pro
 
 /** Calls the HTTP/JSON API at one address, over pooled TLS 1.3 connections. */
 export class Endpoint {
+  /** When the next chunk of a page is overdue, by `performance.now`: after twice the duration of the latest one. */
+  nextChunkDeadline = -Infinity;
   private readonly agent: Agent;
 
   private constructor(
@@ -101,7 +105,7 @@ export class Endpoint {
     let FailureType = ConnectionError;
     try {
       // An upload looks idle once the kernel has buffered it, so the idle timeout grows by its duration.
-      const timeout = IDLE_TIMEOUT_MS + Math.floor(body.length / MIN_TRANSFER_BYTES_PER_MS);
+      let timeout = IDLE_TIMEOUT_MS + Math.floor(body.length / MIN_TRANSFER_BYTES_PER_MS);
       const options = { method: "POST", headers: REQUEST_HEADERS, timeout };
       const request = createRequest(`https://${this.address}${path}`, { ...options, agent: this.agent, signal });
       request.on("timeout", () => request.destroy(new Error(`no response for ${timeout} ms`)));
@@ -115,7 +119,12 @@ export class Endpoint {
           }, reject);
         });
       });
-      return { status: response.statusCode, text: await readBody(response, onChunk) };
+      if (onChunk && !response.complete) request.setTimeout((timeout = Math.max(timeout, BODY_IDLE_TIMEOUT_MS)));
+      const text = await readBody(response, (size, durationMs) => {
+        if (onChunk) this.nextChunkDeadline = performance.now() + 2 * durationMs;
+        onChunk?.(size, durationMs);
+      });
+      return { status: response.statusCode, text };
     } catch (error) {
       throw new FailureType("unavailable", `${this.address}: ${String(error)}`);
     }

@@ -1,8 +1,14 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:https";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
+import { createCertificate } from "../src/certificate.js";
 import { TransferDeadline } from "../src/deadline.js";
 import { ChainlogError } from "../src/errors.js";
+import { SigningKey } from "../src/keys.js";
+import { closeWhenSilent } from "../src/liveness.js";
 import { Endpoint } from "../src/transport.js";
 import { Cluster, getReceipt, SHARD, throttleLinks } from "./cluster.js";
 
@@ -53,3 +59,76 @@ for (const [response, chunkSize, chunkCount, expectedSeconds] of [
     assert.ok(Math.abs(seconds - expectedSeconds) <= 2, `it passed after ${seconds} s`);
   });
 }
+
+test("a read and a search continue with small pages if large ones are interrupted", async (context) => {
+  const MAX_DELIVERED_SIZE = 100_000;
+  const cluster = await Cluster.start();
+  context.after(() => cluster.stop());
+  const client = cluster.createClient();
+  const writer = client.createWriter(SHARD);
+  const expectedPositions = [];
+  for (let index = 0; index < 20; index++) {
+    const event = { type: "scan", key: "many", payload: randomBytes(10_000) };
+    expectedPositions.push(getReceipt(await writer.appendEvents([event])).position);
+  }
+  const callMethod = Reflect.get(Endpoint.prototype, "callMethod");
+  let interruptionCount = 0;
+  async function interruptLargeResponses(this: Endpoint, ...call: Parameters<typeof callMethod>) {
+    const [method, request, signal, onChunk] = call;
+    let receivedSize = 0;
+    return callMethod.call(this, method, request, signal, (size) => {
+      onChunk?.(size, 0);
+      // The limit applies before base64.
+      if ((receivedSize += size * 0.75) <= MAX_DELIVERED_SIZE) return;
+      interruptionCount++;
+      throw new Error("aborted");
+    });
+  }
+  context.mock.method(Endpoint.prototype, "callMethod", interruptLargeResponses);
+  const positions = [];
+  for await (const record of client.readShard(SHARD)) positions.push(record.position);
+  assert.deepEqual(positions.slice(-expectedPositions.length), expectedPositions);
+  assert.deepEqual(
+    (await client.getHistory(SHARD, "many")).map((record) => record.position),
+    expectedPositions,
+  );
+  assert.equal(interruptionCount, 2);
+});
+
+test("the idle timeout of a page includes the duration of a TLS record", async (context) => {
+  const key = SigningKey.generate();
+  const server = createServer({ key: key.exportPem(), cert: createCertificate(key) }, (_request, response) => {
+    response.write("{");
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const endpoint = Endpoint.createAnonymous(`127.0.0.1:${(server.address() as AddressInfo).port}`);
+  context.after(() => {
+    endpoint.close();
+  });
+  const startTime = performance.now();
+  const call = endpoint.callMethod("ReadService/Read", {}, context.signal, () => undefined);
+  await assert.rejects(call, { code: "unavailable" });
+  assert.ok(performance.now() - startTime > 6000);
+  assert.ok(endpoint.nextChunkDeadline > startTime);
+});
+
+test("a node is neither probed nor disconnected while its page arrives", async () => {
+  const probing = new AbortController();
+  const firstProbeTime = performance.now() + 2000;
+  const probeTimes: number[] = [];
+  const endpoint = {
+    nextChunkDeadline: firstProbeTime,
+    callMethod() {
+      if (probeTimes.push(performance.now()) <= 2) this.nextChunkDeadline = performance.now();
+      return new Promise(() => undefined);
+    },
+    close: () => {
+      probing.abort();
+    },
+  };
+  const other = { callMethod: () => Promise.resolve({}) } as unknown as Endpoint;
+  await closeWhenSilent(endpoint as unknown as Endpoint, () => [other], SHARD, probing.signal);
+  assert.equal(probeTimes.length, 3);
+  assert.ok(Math.min(...probeTimes) >= firstProbeTime);
+});
