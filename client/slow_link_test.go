@@ -43,6 +43,23 @@ func TestConsumerGetsAPageThatTakesSecondsToArrive(t *testing.T) {
 	})
 }
 
+func TestConsumerProgressesOverALinkOf40Kilobits(t *testing.T) {
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		f.appendBehindSlowLink(500, 2000)
+		f.Nodes[0].LimitLink(5000)
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		// As `chainlog read` does, this gives up after a timeout without progress.
+		for {
+			startCount := consumer.GetProgressCount()
+			_, err := consumer.Next(withTimeout(t, 10*time.Second))
+			if err == nil || consumer.GetProgressCount() == startCount {
+				testutil.ExpectFailure(t, "is at position 0", err)
+				return
+			}
+		}
+	})
+}
+
 func TestGetVerifierWaitsForAPageThatNeedsLongerThanTheTimeout(t *testing.T) {
 	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
 		positions := f.appendBehindSlowLink(1, 500_000)

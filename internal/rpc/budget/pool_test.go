@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -88,6 +89,21 @@ func TestTimeoutEvictsOnlyATransferBelowTheMinimumRate(t *testing.T) {
 		}
 		requireEviction(t, steady, false)
 		requireEviction(t, slow, true)
+	})
+}
+
+func TestLargeRecordIsSentOverALinkOf64Kilobits(t *testing.T) {
+	const recordBytes, bytesPerSecond = 900_000, 8000
+	runWithPool(t, func(t *testing.T, _ *Pool, acquire func(Owner, int64) *testLease) {
+		response := acquire(firstOwner, 1)
+		var err error
+		for sentBytes := 0; sentBytes < recordBytes && err == nil; sentBytes += bytesPerSecond {
+			response.ExtendDeadline(bytesPerSecond)
+			if time.Sleep(time.Second); response.wasEvicted.Load() {
+				err = fmt.Errorf("a progressing response was evicted after %d bytes", sentBytes)
+			}
+		}
+		testutil.ExpectFailure(t, "a progressing response was evicted", err)
 	})
 }
 
