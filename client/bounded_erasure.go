@@ -10,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 )
 
-// positionsPerScan bounds the memory of hasPackingInto.
+// positionsPerScan bounds the memory of visitPackings.
 const positionsPerScan = 1 << 16
 
 // eraseUpToHead erases each event of the whole-key target up to the confirmed head. That covers no later hold or packing, so a condition
@@ -28,7 +28,7 @@ func (r *tombstoneRetrier) eraseUpToHead(ctx context.Context, wholeKey entry.Tar
 	// The latest packings go last, so that the key is in no former container meanwhile.
 	for targets := range slices.Chunk(packings, entry.MaxTargets) {
 		tombstone := &entry.Tombstone{Targets: targets}
-		err := r.planCondition(tombstone)
+		err := r.planCondition(ctx, tombstone)
 		if condition := tombstone.Condition; condition != nil {
 			tombstone.Condition = &entry.ErasureCondition{Position: condition.Position, WatchedKeyHashes: slices.DeleteFunc(condition.WatchedKeyHashes, func(watched entry.KeyHash) bool { return watched == wholeKey.KeyHash })}
 			if len(tombstone.Condition.WatchedKeyHashes) == 0 {
@@ -93,8 +93,17 @@ func (c *Client) listBoundedTargets(ctx context.Context, shard entry.ShardName, 
 }
 
 // hasPackingInto reports whether an event at a position in [from, to] packs its key into parentKey, which is normalized.
-// It reads all of them: a packing may be stored only under its child's key, and no index leads from the parent to it.
-func (c *Client) hasPackingInto(ctx context.Context, shard entry.ShardName, parentKey string, from, to uint64) (bool, error) {
+func (c *Client) hasPackingInto(ctx context.Context, shard entry.ShardName, parentKey string, from, to uint64) (isFound bool, _ error) {
+	err := c.visitPackings(ctx, shard, from, to, func(container string, _ uint64) bool {
+		isFound = container == parentKey
+		return !isFound
+	})
+	return isFound, err
+}
+
+// visitPackings calls visit, until that returns false, with the normalized container of each event at a position in [from, to] that packs its key.
+// It reads all records: a packing may be stored only under its child's key, and no index leads from the parent to it.
+func (c *Client) visitPackings(ctx context.Context, shard entry.ShardName, from, to uint64, visit func(container string, position uint64) bool) error {
 	for from <= to {
 		var positions []uint64
 		for ; from <= to && len(positions) < positionsPerScan; from++ {
@@ -102,14 +111,16 @@ func (c *Client) hasPackingInto(ctx context.Context, shard entry.ShardName, pare
 		}
 		for record, err := range c.StreamRecords(ctx, shard, positions) {
 			if err != nil {
-				return false, err
-			} else if record.Rejected == nil && slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool {
-				facts, _ := epcis.ParseFacts(event.Key, event.Payload)
-				return facts.Packing == epcis.Packed && facts.Container == parentKey
-			}) {
-				return true, nil
+				return err
+			} else if record.Rejected != nil {
+				continue
+			}
+			for _, event := range record.Entry.Events {
+				if facts, _ := epcis.ParseFacts(event.Key, event.Payload); facts.Packing == epcis.Packed && !visit(facts.Container, record.Position) {
+					return nil
+				}
 			}
 		}
 	}
-	return false, nil
+	return nil
 }

@@ -81,11 +81,14 @@ type holdCheck struct {
 	predecessors  map[entry.ShardName]entry.ShardName
 	// featureLevels is indexed by country.
 	featureLevels map[string]entry.FeatureLevel
+	// prefersContainers reports that the latest condition that failed has watched tombstones. See holdReport.unheldContainers.
+	prefersContainers bool
 	// hasChecked reports that findChangedHolds has returned, so that tombstones may be saved.
 	hasChecked bool
 	// usesCachedRegistry has the countries whose registry has not answered, so that only one check waits for it.
 	usesCachedRegistry map[string]bool
 	holdHistories
+	contentScans map[entry.ShardName]*contentScan
 	// err is the failure of a read, after which the histories are incomplete.
 	err error
 }
@@ -111,12 +114,15 @@ type holdReport struct {
 	dependencies map[shardTarget][]string
 	// watchesTombstones has those targets that, together with a concurrent erasure, can change a hold, even one that is opened later.
 	watchesTombstones map[shardTarget]bool
+	// unheldContainers maps such a target to its key and to all its present and former containers, if none has an open hold and prefersContainers is set.
+	// No erasure can change a hold until one of them gets an event, so a condition may watch them instead of tombstones.
+	unheldContainers map[shardTarget][]string
 	// positions has, for each shard that was read, a position that holds reflects.
 	positions map[entry.ShardName]uint64
 }
 
 func (c *Client) newHoldCheck(shards []entry.ShardName, removable RemovableHolds) *holdCheck {
-	return &holdCheck{client: c, removable: removable, namedShards: shards, featureLevels: map[string]entry.FeatureLevel{}, usesCachedRegistry: map[string]bool{}, holdHistories: newHoldHistories(c)}
+	return &holdCheck{client: c, removable: removable, namedShards: shards, featureLevels: map[string]entry.FeatureLevel{}, usesCachedRegistry: map[string]bool{}, holdHistories: newHoldHistories(c), contentScans: map[entry.ShardName]*contentScan{}}
 }
 
 // findChangedHolds adds targets to the erasure, and returns the holds of their keys that the whole erasure changes. Unless their tombstone is saved,
@@ -133,8 +139,11 @@ func (h *holdCheck) findChangedHolds(ctx context.Context, targets []shardTarget,
 }
 
 func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, savedPositions map[entry.ShardName]uint64) (holdReport, error) {
-	report := holdReport{dependencies: map[shardTarget][]string{}, watchesTombstones: map[shardTarget]bool{}, positions: map[entry.ShardName]uint64{}}
+	report := holdReport{dependencies: map[shardTarget][]string{}, watchesTombstones: map[shardTarget]bool{}, unheldContainers: map[shardTarget][]string{}, positions: map[entry.ShardName]uint64{}}
 	maps.Copy(report.positions, savedPositions)
+	if savedPositions == nil {
+		h.prefetchPossibleParents(ctx, targets, report.positions)
+	}
 	deciding, err := h.readTargets(ctx, targets, savedPositions, report.positions)
 	if err == nil {
 		deciding, err = h.addPossibleParents(ctx, targets, deciding, report.positions)
@@ -151,7 +160,7 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	for isRead := map[string]bool{}; ; {
 		var unread []string
 		// These are caches too, since a key can have many targets.
-		dependsOnErasures := map[rules.RowAddress]bool{}
+		dependsOnErasures, unheldContainers := map[rules.RowAddress]bool{}, map[rules.RowAddress][]string{}
 		combinations = map[string]rules.ErasureParts{}
 		for _, target := range deciding {
 			// The key of a row whose events are all erased is known only once a query of that key has found the row.
@@ -165,6 +174,12 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 			address := rules.RowAddress{Shard: target.shard, Key: link}
 			if _, isCached := dependsOnErasures[address]; !isCached {
 				dependsOnErasures[address] = comparison.DependsOnErasures(link, target.shard)
+				if dependsOnErasures[address] && h.prefersContainers {
+					containers := comparison.ListAllContainers(link)
+					if unread = append(unread, containers...); !comparison.HasAnyOpenHold(containers) {
+						unheldContainers[address] = containers
+					}
+				}
 			}
 			if _, isCached := combinations[link]; !isCached {
 				if combinations[link] = h.listParts(comparison, link, savedPositions != nil); combinations[link].HasCombinations() {
@@ -172,6 +187,7 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 				}
 			}
 			report.dependencies[target], report.watchesTombstones[target] = comparison.ListDependencies(link), dependsOnErasures[address]
+			report.unheldContainers[target] = unheldContainers[address]
 			unread = append(unread, report.dependencies[target]...)
 		}
 		if unread = slices.DeleteFunc(unread, func(key string) bool { return isRead[key] }); len(unread) == 0 {
@@ -214,39 +230,6 @@ func mapMergedPorts(state *Registry, named entry.ShardName) map[entry.ShardName]
 		}
 	}
 	return predecessors
-}
-
-// addPossibleParents adds to deciding the other whole keys of targets that may have a hold through a shard that the erasure does not name.
-// The erasure of a key ends the links of its contents in that shard, even if none of its own events there shows a packing.
-func (h *holdCheck) addPossibleParents(ctx context.Context, targets, deciding []shardTarget, positions map[entry.ShardName]uint64) ([]shardTarget, error) {
-	shards, err := h.listUnnamedShards(ctx)
-	if err != nil || len(shards) == 0 {
-		return deciding, err
-	}
-	var candidates []shardTarget
-	var links []string
-	for _, target := range targets {
-		if row := h.rows[rowAddress{target.shard, target.KeyHash}]; row != nil && target.Position == 0 && !row.IsEmpty() && !row.MayChangeHolds(target.Target) {
-			if h.linkRow(row, target.key); row.link != "" {
-				// The key can also get a hold there later, which no condition covers.
-				row.markMayChangeHolds(target.Target)
-				candidates, links = append(candidates, target), append(links, row.link)
-			}
-		}
-	}
-	if len(candidates) == 0 {
-		return deciding, nil
-	} else if err := h.readShipments(ctx, shards, slices.Compact(slices.Sorted(slices.Values(links))), positions); err != nil {
-		return nil, err
-	}
-	for index, target := range candidates {
-		if slices.ContainsFunc(h.histories[links[index]], func(history *rules.History) bool {
-			return history.MayChangeHolds(entry.Target{KeyHash: history.KeyHash})
-		}) {
-			deciding = append(deciding, shardTarget{shard: target.shard, Target: target.Target})
-		}
-	}
-	return deciding, nil
 }
 
 // listParts returns the parts of the erasures of link whose combinations must change no hold.
@@ -361,4 +344,14 @@ func (h *holdCheck) cancelTarget(shard entry.ShardName, target entry.Target) {
 	if row := h.rows[rowAddress{shard, target.KeyHash}]; row != nil {
 		row.CancelTarget(target)
 	}
+}
+
+// hasAnyRow reports whether the check has read the key of any of targets in shard. h may be nil.
+func (h *holdCheck) hasAnyRow(shard entry.ShardName, targets []entry.Target) bool {
+	if h == nil {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(targets, func(target entry.Target) bool { return h.rows[rowAddress{shard, target.KeyHash}] != nil })
 }

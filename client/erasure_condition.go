@@ -75,25 +75,48 @@ func (h *holdCheck) newCondition(ctx context.Context, shard entry.ShardName, tar
 	if err != nil {
 		return nil, err
 	}
-	isWatched, hasWholeKey := map[entry.KeyHash]bool{}, false
-	for _, target := range targets {
-		hasWholeKey = hasWholeKey || target.Position == 0
-		// Where conditions apply, only the canonical spelling gets new events.
-		for _, key := range report.dependencies[shardTarget{shard: shard, Target: target}] {
-			if keyHash := entry.HashKey(shardID, []byte(key)); target != (entry.Target{KeyHash: keyHash}) {
-				isWatched[keyHash] = true
+	mapWatchedKeys := func(usesContainers bool) map[entry.KeyHash]bool {
+		isWatched := map[entry.KeyHash]bool{}
+		for _, target := range targets {
+			address := shardTarget{shard: shard, Target: target}
+			keys := report.dependencies[address]
+			if containers := report.unheldContainers[address]; usesContainers && containers != nil {
+				keys = slices.Concat(keys, containers)
+			} else if report.watchesTombstones[address] {
+				// Two erasures can each be harmless only because the other's target keeps or ends a link. This hash is sorted first.
+				isWatched[entry.AnyTombstone] = true
+			}
+			// Where conditions apply, only the canonical spelling gets new events.
+			for _, key := range keys {
+				if keyHash := entry.HashKey(shardID, []byte(key)); target != (entry.Target{KeyHash: keyHash}) {
+					isWatched[keyHash] = true
+				}
 			}
 		}
-		// Two erasures can each be harmless only because the other's target keeps or ends a link. This hash is sorted first.
-		if report.watchesTombstones[shardTarget{shard: shard, Target: target}] {
-			isWatched[entry.AnyTombstone] = true
-		}
+		return isWatched
 	}
+	isWatched := mapWatchedKeys(true)
+	if isWatched[entry.AnyTombstone] || len(isWatched) >= entry.MaxWatchedKeys {
+		isWatched = mapWatchedKeys(false)
+	}
+	hasWholeKey := slices.ContainsFunc(targets, func(target entry.Target) bool { return target.Position == 0 })
 	if !hasWholeKey && len(isWatched) == 0 {
 		return nil, nil
 	}
 	watched := slices.SortedFunc(maps.Keys(isWatched), func(a, b entry.KeyHash) int { return bytes.Compare(a[:], b[:]) })
 	return &entry.ErasureCondition{Position: position, WatchedKeyHashes: watched[:min(len(watched), entry.MaxWatchedKeys)]}, nil
+}
+
+// switchWatch makes the next conditions watch containers if failed has watched tombstones, and otherwise tombstones. Only a bulk
+// erasure together with a busy former container then fails every attempt. It reports whether that is a change. h may be nil.
+func (h *holdCheck) switchWatch(failed *entry.ErasureCondition) (hasChanged bool) {
+	if h == nil {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	hasChanged, h.prefersContainers = h.prefersContainers != failed.WatchesTombstones(), failed.WatchesTombstones()
+	return hasChanged
 }
 
 // isFullCondition reports whether a result of newCondition may omit keys.

@@ -44,6 +44,9 @@ func (c *Client) SubmitCheckedProposal(ctx context.Context, proposal *Proposal, 
 			// The limit is for one tombstone, since each saved one can fail the condition of the next.
 			attemptCount = -1
 		}
+		if len(pending) != 0 {
+			check.switchWatch(proposal.Entries[pending[0]].Entry.Tombstone.Condition)
+		}
 	}
 	return results, checkErr
 }
@@ -64,5 +67,10 @@ func (h *holdCheck) setConditions(ctx context.Context, proposal *Proposal, index
 			proposed.Entry.Tombstone.Condition, err = h.newCondition(ctx, proposed.Shard, proposed.Entry.Tombstone.Targets, report.positions[proposed.Shard], report)
 		}
 	}
-	return err
+	if err != nil || len(indexes) == 0 {
+		return err
+	}
+	// The first tombstone fails each later condition that watches all.
+	first := &proposal.Entries[indexes[0]]
+	return h.client.skipUnrelatedTombstones(ctx, first.Shard, first.Entry.Tombstone, h)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,7 +67,7 @@ func (c *Client) appendTombstoneParts(ctx context.Context, shard entry.ShardName
 			defer lock.Unlock()
 			if isUncovered[index] {
 				retrier.waitToSend(ctx, &tombstone)
-				result = retrier.sendTombstone(ctx, &tombstone, retrier.planCondition(&tombstone))
+				result = retrier.sendTombstone(ctx, &tombstone, retrier.planCondition(ctx, &tombstone))
 			}
 			parts[index] = retrier.retryTombstone(ctx, &tombstone, result, 1, false)
 			return nil
@@ -135,7 +136,7 @@ func (r *tombstoneRetrier) sendAndCheck(ctx context.Context, tombstone *entry.To
 }
 
 // planCondition checks the targets of tombstone again, and replaces its condition.
-func (r *tombstoneRetrier) planCondition(tombstone *entry.Tombstone) error {
+func (r *tombstoneRetrier) planCondition(ctx context.Context, tombstone *entry.Tombstone) error {
 	planned, err := r.planAgain(tombstone.Targets)
 	if err != nil {
 		return err
@@ -143,7 +144,7 @@ func (r *tombstoneRetrier) planCondition(tombstone *entry.Tombstone) error {
 		return entry.Errorf(entry.CodeLimitExceeded, "the %d targets of one tombstone were packed into over %d containers during the erasure", len(tombstone.Targets), entry.MaxWatchedKeys)
 	}
 	tombstone.Condition = planned[0].Tombstone.Condition
-	return nil
+	return r.client.skipUnrelatedTombstones(ctx, r.shard, tombstone, r.check)
 }
 
 // renewCondition replaces the condition of tombstone by one at the confirmed head, and reports whether a target has an event between the two.
@@ -154,7 +155,7 @@ func (r *tombstoneRetrier) renewCondition(ctx context.Context, tombstone *entry.
 		return false, err
 	}
 	previous, isTarget := tombstone.Condition, mapConditionKeys(tombstone)
-	needsPlan := head.Size <= previous.Position || previous.WatchesTombstones() || isPart && len(previous.WatchedKeyHashes) > 0 || len(r.check.listUncoveredTargets(r.shard, tombstone)) != 0
+	needsPlan := r.check.switchWatch(previous) || head.Size <= previous.Position || previous.WatchesTombstones() || isPart && len(previous.WatchedKeyHashes) > 0 || len(r.check.listUncoveredTargets(r.shard, tombstone)) != 0
 	for keyHashes := range slices.Chunk(slices.Collect(maps.Keys(isTarget)), proof.MaxSelectorKeys) {
 		if head.Size <= previous.Position {
 			break
@@ -175,7 +176,50 @@ func (r *tombstoneRetrier) renewCondition(ctx context.Context, tombstone *entry.
 		tombstone.Condition = &entry.ErasureCondition{Position: head.Size, WatchedKeyHashes: previous.WatchedKeyHashes}
 		return hasTargetEvent, nil
 	}
-	return hasTargetEvent, r.planCondition(tombstone)
+	return hasTargetEvent, r.planCondition(ctx, tombstone)
+}
+
+// skipUnrelatedTombstones moves a condition that watches all tombstones to the confirmed head, unless a record since its position names a key that decides its holds.
+// Otherwise each unrelated erasure during a long check would fail it. check, unless nil, has planned tombstone.
+func (c *Client) skipUnrelatedTombstones(ctx context.Context, shard entry.ShardName, tombstone *entry.Tombstone, check *holdCheck) error {
+	previous := tombstone.Condition
+	if !previous.WatchesTombstones() {
+		return nil
+	}
+	// A condition has only canonical spellings, so only check knows the others.
+	if state, err := c.GetCachedRegistry(ctx, shard.GetCountry()); err != nil || check == nil && state.MayHaveUnlistedSpellings(shard) {
+		return err
+	}
+	head, err := c.GetConfirmedHead(ctx, shard, 0)
+	if err != nil || head.Size <= previous.Position {
+		return err
+	}
+	queries := []Query{{Kind: entry.KindTombstone}}
+	for keyHashes := range slices.Chunk(slices.Collect(maps.Keys(mapConditionKeys(tombstone))), proof.MaxSelectorKeys) {
+		queries = append(queries, Query{keyHashes: keyHashes})
+	}
+	var hasRelatedRecord atomic.Bool
+	var searches errgroup.Group
+	searches.SetLimit(maxSearchRequests)
+	for _, query := range queries {
+		query.From, query.To = previous.Position+1, head.Size
+		searches.Go(func() error {
+			for record, err := range c.FindRecords(ctx, shard, query) {
+				if err != nil {
+					return err
+				} else if query.keyHashes != nil || check.hasAnyRow(shard, record.Entry.Tombstone.Targets) {
+					hasRelatedRecord.Store(true)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	if err := searches.Wait(); err != nil || hasRelatedRecord.Load() {
+		return err
+	}
+	tombstone.Condition = &entry.ErasureCondition{Position: head.Size, WatchedKeyHashes: previous.WatchedKeyHashes}
+	return nil
 }
 
 // mapConditionKeys maps each key whose events fail the condition of tombstone to whether it is a target's.

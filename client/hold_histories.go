@@ -27,6 +27,8 @@ type holdHistories struct {
 	linkPositions map[rules.RowAddress]uint64
 	// startPositions has the first head that was fetched for each shard. It precedes the erasure's tombstones.
 	startPositions map[entry.ShardName]uint64
+	// shipmentsErr is the first failure of readShipments, which then reads no more. It can leave rows incomplete.
+	shipmentsErr error
 }
 
 type rowAddress struct {
@@ -54,7 +56,7 @@ func (r *historyRow) markMayChangeHolds(target entry.Target) {
 }
 
 func newHoldHistories(reader *Client) holdHistories {
-	return holdHistories{reader, map[rowAddress]*historyRow{}, map[string][]*rules.History{}, map[rules.RowAddress]uint64{}, map[entry.ShardName]uint64{}}
+	return holdHistories{reader, map[rowAddress]*historyRow{}, map[string][]*rules.History{}, map[rules.RowAddress]uint64{}, map[entry.ShardName]uint64{}, nil}
 }
 
 func (h *holdHistories) getRow(target shardTarget) *historyRow {
@@ -117,7 +119,11 @@ func (h *holdHistories) readTargets(ctx context.Context, targets []shardTarget, 
 }
 
 // readShipments reads the rows of all spellings of links in shards.
-func (h *holdHistories) readShipments(ctx context.Context, shards []entry.ShardName, links []string, positions map[entry.ShardName]uint64) error {
+func (h *holdHistories) readShipments(ctx context.Context, shards []entry.ShardName, links []string, positions map[entry.ShardName]uint64) (err error) {
+	if h.shipmentsErr != nil {
+		return h.shipmentsErr
+	}
+	defer func() { h.shipmentsErr = err }()
 	if err := h.fetchPositions(ctx, shards, positions); err != nil {
 		return err
 	}
@@ -126,16 +132,26 @@ func (h *holdHistories) readShipments(ctx context.Context, shards []entry.ShardN
 		if err != nil {
 			return err
 		}
+		mayHaveSpellings, err := h.reader.MayHaveUnlistedSpellings(ctx, shard)
+		if err != nil {
+			return err
+		}
 		position := positions[shard]
 		stale := slices.DeleteFunc(slices.Clone(links), func(link string) bool { return h.linkPositions[rules.RowAddress{Shard: shard, Key: link}] >= position })
 		for part := range slices.Chunk(stale, maxSearchRequests*proof.MaxSelectorKeys) {
-			requests, err := h.reader.findUnlistedRows(ctx, shard, part, position)
-			if err != nil {
-				return err
+			var requests []rowRequest
+			if mayHaveSpellings {
+				if requests, err = h.reader.findUnlistedRows(ctx, shard, part, position); err != nil {
+					return err
+				}
 			}
 			for _, link := range part {
-				address := rules.RowAddress{Shard: shard, Key: link}
-				for _, spelling := range epcis.ListSpellings(link) {
+				// A shard that has never existed at entry.FeatureLevelInitial has only canonical keys.
+				address, spellings := rules.RowAddress{Shard: shard, Key: link}, []string{link}
+				if mayHaveSpellings {
+					spellings = epcis.ListSpellings(link)
+				}
+				for _, spelling := range spellings {
 					requests = append(requests, rowRequest{entry.HashKey(shardID, []byte(spelling)), spelling, h.linkPositions[address]})
 				}
 				h.linkPositions[address] = position

@@ -18,5 +18,5 @@ Changing the view to keep the link was rejected: a packing that is stored only u
 An erasure of whole keys in only a port, or only its country's shard, reads their histories again and those in the other shards, and needs `read` and a majority there, also with `--port-only`.
 Its tombstones are not pipelined: 50,000 keys of such a port took 2.4 s instead of 1.6 s, in one run each on a loaded machine.
 
-**Not examined.** Without an event of the container in the port, the port gets no tombstone,
-so by the rules its later holds reach that former content; the tester saw this once.
+**Later.** This fix [refused and slowed the erasure of plain keys](plain-erasure-needed-every-port.md), which lowered those costs, and [missed a row without a key](submit-lifted-the-hold-of-an-erased-container.md).
+Without an event of the container in the port, [the link outlasts the erasure](erased-container-kept-its-content.md).

@@ -9,7 +9,7 @@
 **Fix.** After any epoch, it also covers them while a replica's node reports `records_quarantined`, or does not answer. A node reports that before it answers `recover`: with only the periodic check, an immediate `erase` was still refused.
 
 **At feature level 1** a recovery records no epoch. So the replicas of every shard that has existed at that level are asked too, concurrently. There only a report counts:
-with no sign of a recovery, counting a silent node would turn each mistyped key into a success during any outage. While the node with the quarantine is down, `erase` therefore still exits with 3 for such a key.
+with no sign of a recovery, counting a silent node would turn each mistyped key into a success during any outage. While the node with the quarantine is down, `erase` therefore still exits with 3 for such a key (`TestEraseCoversAKeyThatOnlyAStoppedNodesQuarantineHasAtFeatureLevel1`, an expected failure).
 
 **Tests.** `TestAcceptedLossKeepsTheRecordsAfterADamagedOneInTheQuarantine` and `TestEraseCoversAKeyThatOnlyTheQuarantineHasAtFeatureLevel1`.
 

@@ -17,6 +17,6 @@ that can link the key (`DependsOnErasures`), with or without a hold. That delete
 **Tests.** `TestTwoErasuresPutNoKeyUnderAHoldThatIsOpenedBetweenTheirChecks` and `TestTwoErasuresPutNoKeyUnderAHoldThatFollowsBothChecks`.
 
 **Cost.** Such tombstones are sent singly, with a check before and after each. Another's bulk erasure in that shard can make one fail with `condition_failed` until that ends, and so can an earlier tombstone in one call of `AppendEntries`.
-`submit` checks its remaining tombstones again after each of them.
+`submit` checks its remaining tombstones again after each of them. [A later fix](unrelated-erasures-starved-an-erasure.md) removed the failure where no container has a hold.
 
 **Still open.** Before feature level 4 no replica can watch tombstones, so a hold that follows both checks is only reported (`TestHoldThatTwoErasuresAddIsReportedBeforeFeatureLevel4`).

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -176,6 +177,42 @@ func TestErasureThatAConcurrentOneInAnotherShardWouldMakeHarmfulIsRefused(t *tes
 	cluster.MustRun("", "erase", "nl/rtm", "--port-only", "--key", "free")
 	cluster.MustRun(formatEvent("tote", "customs_release.vet"), "append", "nl/rtm")
 	cluster.MustRun("", "erase", "nl", "--key", "item")
+}
+
+func TestErasureOfASpellingThatAConcurrentOneOfAnotherWouldMakeHarmfulIsRefused(t *testing.T) {
+	t.Parallel()
+	const link = "https://id.gs1.org/00/195212340000000010"
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun(formatAggregation("ADD", 2001, "", "tote", link)+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
+	urns := epcis.ListSpellings(link)[1:3]
+	for index, urn := range urns {
+		payload := fmt.Sprintf(`{"type":"AggregationEvent","action":"DELETE","eventTime":"%d-01-01T00:00:00Z","parentID":"tote","childEPCs":[%q]}`, 2002+index, urn)
+		cluster.AppendVerbatim(portShard, entry.NewEvent("loading", []byte(urn), []byte(payload)))
+	}
+	_, err := cluster.Client.PlanErasure(t.Context(), portShard, []byte(urns[0]))
+	if requireHoldRefusal(t, err); !strings.Contains(err.Error(), "concurrent erasure") {
+		t.Errorf("err = %v, expected a concurrent erasure as its reason", err)
+	}
+}
+
+func TestHoldThatTwoErasuresRemoveIsReportedBeforeFeatureLevel4(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelPrunedCreator}), t.Context()
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
+	for index, action := range []string{"ADD", "OBSERVE"} {
+		cluster.MustRun(formatAggregation(action, 2001+index, "", "tote", "item"), "append", "nl/rtm")
+	}
+	packings := listRecords(t, cluster, client.Query{Key: []byte("item")})
+	proposal := signProposal(t, cluster, testutil.Must(cluster.Client.PlanEventErasure(ctx, portShard, packings[0].Position, 0)))
+	results, err := cluster.Client.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result {
+		cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(packings[1].Position))
+		cluster.MustRun(formatEvent("tote", "customs_hold.vet"), "append", "nl")
+		return cluster.Client.SubmitProposal(ctx, proposal)
+	})
+	requireHoldRefusal(t, err)
+	testutil.RequireNoError(t, results[0].Err)
+	testutil.ExpectFailure(t, "is saved, but concurrent events made it remove", err)
 }
 
 func TestBulkErasureBesideAHoldFailsNoConditionOfItsOwn(t *testing.T) {

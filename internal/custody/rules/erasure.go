@@ -150,6 +150,25 @@ func (c *ErasureComparison) DependsOnErasures(key string, shard entry.ShardName)
 		slices.ContainsFunc(c.Histories[key], func(history *History) bool { return history.Shard == shard && len(history.listLinkTargets(false)) != 0 })
 }
 
+// HasAnyOpenHold reports whether a history of any of keys has an open hold of its own before the erasure.
+func (c *ErasureComparison) HasAnyOpenHold(keys []string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool { return slices.ContainsFunc(c.Histories[key], (*History).HasOpenHold) })
+}
+
+// ListAllContainers returns key, and recursively its ListPossibleOwners: the keys whose holds any erasures can give to it.
+// The result is complete once Histories has all of them.
+func (c *ErasureComparison) ListAllContainers(key string) []string {
+	keys, isListed := []string{key}, map[string]bool{key: true}
+	for index := 0; index < len(keys); index++ {
+		for _, owner := range c.ListPossibleOwners(keys[index]) {
+			if !isListed[owner] {
+				keys, isListed[owner] = append(keys, owner), true
+			}
+		}
+	}
+	return keys
+}
+
 // addAncestors appends to the distinct keys their listPossibleParents, recursively.
 func (c *ErasureComparison) addAncestors(keys []string) []string {
 	isListed := map[string]bool{}
@@ -171,7 +190,7 @@ func (c *ErasureComparison) addAncestors(keys []string) []string {
 // that a query of queriedShard covers, which is empty for a query of all shards.
 func (c *ErasureComparison) ListChangedHolds(key string, isOpen func(change ChangedHold, queriedShard entry.ShardName) bool) (changes []ChangedHold) {
 	dependencies := c.ListDependencies(key)
-	if !slices.ContainsFunc(dependencies, func(key string) bool { return slices.ContainsFunc(c.Histories[key], (*History).HasOpenHold) }) {
+	if !c.HasAnyOpenHold(dependencies) {
 		return nil
 	}
 	indexes := map[holdID]int{}

@@ -135,6 +135,9 @@ func (h *History) keepsPackingOrEmptying() bool {
 // getKeyErasure returns the position of the planned erasure of the whole key, or 0.
 func (h *History) getKeyErasure() uint64 { return h.targets[entry.Target{KeyHash: h.KeyHash}] }
 
+// GetErasurePosition returns the position of the latest erasure of the whole key that precedes the planned one, or 0.
+func (h *History) GetErasurePosition() uint64 { return h.erasurePosition }
+
 // IsEmpty reports whether the key has never had an event.
 func (h *History) IsEmpty() bool { return len(h.events) == 0 && h.erasurePosition == 0 }
 
