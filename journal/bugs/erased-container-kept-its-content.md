@@ -6,7 +6,8 @@
 
 **Cause.** The port gets no tombstone, since no event matches there. One would end no link either: `HistoryReducer.EraseKey` ignores a key without events.
 
-**Not attempted.** A fix needs both changes. `Client.Erase` and every proposal already name keys without events, and their checks have passed because such targets change nothing.
-Giving them an effect would take stored contents out of their holds at the upgrade, in silence. It would need a tombstone that is marked as ending links, which is a new feature level.
+**Failed attempt.** With a target in every named shard, and an `EraseKey` that needs no event, the case passed on real processes. But a submitted proposal for a container without events in the port then took its pallet out of a hold, in silence.
+`Client.Erase` and every proposal already name keys without events, so a stricter check would not be enough: their stored tombstones would lift such holds at the upgrade.
+A tombstone that is marked as ending links would avoid that. It needs a new feature level, and was not tried.
 
 **Test.** `TestErasedContainerHasNoContentInAShardWithoutItsEvents` is an expected failure.
