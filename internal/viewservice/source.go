@@ -38,13 +38,14 @@ func (s Source) ReadRows(ctx context.Context, query *custody.Query, keys []strin
 		}
 		isPinned := query.IsPinned
 		response, err := CallViews(ctx, s.Client, s.addAddresses(*query), func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetRowsResponse], error) {
-			return service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: query, Keys: requested, ListsChildren: listsChildren, ExactPosition: isPinned, AllFacts: hasAllFacts}))
+			response, err := service.GetRows(ctx, connect.NewRequest(&api.GetRowsRequest{Query: query, Keys: requested, ListsChildren: listsChildren, ExactPosition: isPinned, AllFacts: hasAllFacts}))
+			if err == nil && response.Msg.ViewVersion != custody.Version {
+				return nil, entry.Errorf(entry.CodeUnsupportedVersion, "a view of shard %s serves custody version %d; this program reads version %d", query.Shard, response.Msg.ViewVersion, custody.Version)
+			}
+			return response, err
 		})
 		if err != nil {
 			return result, err
-		}
-		if response.ViewVersion != custody.Version {
-			return result, entry.Errorf(entry.CodeUnsupportedVersion, "a view of shard %s serves custody version %d; this program reads version %d", query.Shard, response.ViewVersion, custody.Version)
 		}
 		if response.KeyCount == 0 || response.KeyCount > uint32(len(requested)) {
 			return result, entry.Errorf(entry.CodeMalformedFrame, "a view of shard %s answered for %d of %d keys", query.Shard, response.KeyCount, len(requested))
