@@ -28,13 +28,20 @@ type canonicalEncoder struct {
 	buffer []byte
 	// linkDetails has what the encoding omits from the links of objects, places and parties.
 	linkDetails []string
-	// keepsEmptyMembers is for the hashes that logs hold, which must not change.
-	keepsEmptyMembers bool
+	// keepsRedundancy encodes empty members and the path before a link's GS1 key. hasOmittedRedundancy reports that the encoding lacks one.
+	keepsRedundancy, hasOmittedRedundancy bool
 }
 
-// isOmitted reports whether a member with value counts as absent, as null and an empty list do in JSON-LD.
+// isEmptyValue reports whether JSON-LD reads a member with value as absent.
+func isEmptyValue(value gjson.Result) bool {
+	return value.Type == gjson.Null || value.IsArray() && !hasElements(value)
+}
+
+// isOmitted reports whether the encoding lacks a member with value, and records that.
 func (e *canonicalEncoder) isOmitted(value gjson.Result) bool {
-	return !e.keepsEmptyMembers && (value.Type == gjson.Null || value.IsArray() && !hasElements(value))
+	isOmitted := !e.keepsRedundancy && isEmptyValue(value)
+	e.hasOmittedRedundancy = e.hasOmittedRedundancy || isOmitted
+	return isOmitted
 }
 
 // addMembers encodes the members of event for which isSelected returns true.
@@ -93,8 +100,9 @@ func (e *canonicalEncoder) sortParts(offsets []int) {
 func (e *canonicalEncoder) normalizeString(eventMember, name, text string) (normalized, detail string) {
 	switch eventMember + "." + name {
 	case "parentID.parentID", "readPoint.id", "bizLocation.id", "sourceList.source", "destinationList.destination":
-		if normalized, detail = splitLink(text); detail != "" {
-			_, detail = splitLink(removeLinkStem(text, normalized))
+		if normalized, detail = splitLink(text); detail != "" && !e.keepsRedundancy {
+			_, remainder := splitLink(removeLinkStem(text, normalized))
+			detail, e.hasOmittedRedundancy = remainder, e.hasOmittedRedundancy || remainder != detail
 		}
 		if detail != "" {
 			e.linkDetails = append(e.linkDetails, eventMember+detail)

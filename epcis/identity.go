@@ -48,10 +48,14 @@ const (
 
 // Identity tells whether two payloads under one key are the same event. An error declaration has that of its event.
 type Identity struct {
-	// Exact is equal for all deliveries of an event, and differs for a corrective event.
+	// Exact is equal for an event and its declaration, and differs for a corrective event.
 	Exact Digest
-	// Loose also ignores the order of possessing parties, what normalization drops from the links
-	// of objects, places and parties, and the business transactions of an event that has those as its keys.
+	// Canonical is the Exact of the event without empty members, without the path before the GS1 key of a parent, place or party, and with
+	// a sole quantity as a number. It is zero if the event has that form.
+	// A delivery that differs only in those is a repeat, or a correction if the other has an exact declaration.
+	Canonical Digest
+	// Loose also ignores the order of possessing parties, what normalization drops from the links of objects, places and parties,
+	// the business transactions of an event that has those as its keys, and with an eventID the type of a packing.
 	Loose Digest
 	// Transactions is a hash of those business transactions, or 0 if the payload does not tell.
 	Transactions uint64
@@ -73,30 +77,43 @@ func computeIdentity(event gjson.Result, eventID string, facts *Facts, parties [
 	}()
 	buffer := binary.BigEndian.AppendUint64(pooled[:0], uint64(facts.Time.UnixNano()))
 	buffer = codec.AppendBool(append(buffer, byte(facts.Packing)), facts.UnpacksAll)
-	for _, flag := range [...]bool{facts.IsAssociation, facts.IsByQuantity, facts.Quantity.HasAmount, facts.Quantity.IsObservation} {
-		buffer = codec.AppendBool(buffer, flag)
-	}
-	buffer = binary.BigEndian.AppendUint64(buffer, math.Float64bits(facts.Quantity.Amount))
+	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(buffer, facts.IsByQuantity), math.Float64bits(facts.Quantity.Amount))
 	buffer = appendTexts(buffer, eventID, facts.Container, facts.Quantity.Unit)
 	if eventID != "" {
-		identity.Exact = computeDigest(appendTexts(buffer, facts.Holder))
-		if identity.Loose = identity.Exact; len(parties) > 1 {
+		if len(parties) > 1 {
 			identity.Loose = computeDigest(appendTexts(buffer, slices.Sorted(slices.Values(parties))...))
+		} else {
+			identity.Loose = computeDigest(appendTexts(buffer, facts.Holder))
 		}
+		for _, flag := range [...]bool{facts.IsAssociation, facts.Quantity.HasAmount, facts.Quantity.IsObservation} {
+			buffer = codec.AppendBool(buffer, flag)
+		}
+		identity.Exact = computeDigest(appendTexts(buffer, facts.Holder))
 		return identity
 	}
 	lists := summarizeLists(event)
-	encoder := canonicalEncoder{buffer: binary.BigEndian.AppendUint64(buffer, lists.objectsHash)}
-	encoder.addMembers(event, func(name string, value gjson.Result) bool {
-		return isIdentifyingMember(name, value) && (name != "bizTransactionList" || !lists.hasTransactionKeys)
-	})
-	identity.Loose, identity.ListDetail = computeDigest(encoder.buffer), lists.detail
-	slices.Sort(encoder.linkDetails)
-	identity.Exact = identity.Loose.Extend(append([]string{facts.Holder, lists.detailsHash}, encoder.linkDetails...)...)
+	encoder, canonicalLists := canonicalEncoder{buffer: buffer}, lists
+	identity.ListDetail, canonicalLists.objectsHash = lists.detail, lists.hashCanonicalObjects()
+	identity.Exact, identity.Loose = encoder.computeDigests(event, canonicalLists, facts.Holder)
+	if encoder.hasOmittedRedundancy || canonicalLists.objectsHash != lists.objectsHash {
+		identity.Canonical, encoder = identity.Exact, canonicalEncoder{buffer: buffer, keepsRedundancy: true}
+		identity.Exact, _ = encoder.computeDigests(event, lists, facts.Holder)
+	}
 	if lists.hasTransactionKeys && lists.detailsHash != "" {
 		identity.Transactions = hashTexts(0, lists.detailsHash) | 1
 	}
 	return identity
+}
+
+// computeDigests encodes an event that has no eventID.
+func (e *canonicalEncoder) computeDigests(event gjson.Result, lists listSummary, holder string) (exact, loose Digest) {
+	e.buffer = binary.BigEndian.AppendUint64(e.buffer, lists.objectsHash)
+	e.addMembers(event, func(name string, value gjson.Result) bool {
+		return isIdentifyingMember(name, value) && (name != "bizTransactionList" || !lists.hasTransactionKeys)
+	})
+	loose = computeDigest(e.buffer)
+	slices.Sort(e.linkDetails)
+	return loose.Extend(append([]string{holder, lists.detailsHash}, e.linkDetails...)...), loose
 }
 
 // isIdentifyingMember reports whether a member of an event counts by its value.
@@ -125,6 +142,33 @@ type listSummary struct {
 	detail      ListDetail
 	// hasTransactionKeys reports that the event names business transactions, and no object or class.
 	hasTransactionKeys bool
+	// quantityList is the payload's last list of quantities that has an element.
+	quantityList     gjson.Result
+	quantityListName string
+}
+
+// hashCanonicalObjects returns the objectsHash that an event whose only object is a quantity has with that as a number, and without
+// empty members. For any other event it returns objectsHash, since all copies must agree, and narrowed ones lack the other elements.
+func (lists *listSummary) hashCanonicalObjects() uint64 {
+	element := lists.quantityList.Get("0")
+	if !element.IsObject() {
+		return lists.objectsHash
+	}
+	var spelledSum, canonicalSum uint64
+	for name, value := range element.ForEach {
+		spelled := hashTexts(hashValue(value, maxValueDepth-2), name.Str)
+		spelledSum += spelled
+		if amount, isAmount := parseAmount(value); isAmount && name.Str == "quantity" && value.Type == gjson.String {
+			canonicalSum += hashTexts(hashValue(gjson.Result{Type: gjson.Number, Num: amount}, 0), name.Str)
+		} else if !isEmptyValue(value) {
+			canonicalSum += spelled
+		}
+	}
+	hashList := func(elementSum uint64) uint64 { return hashTexts(hashTexts(elementSum, ""), lists.quantityListName) }
+	if canonicalSum == spelledSum || hashList(spelledSum) != lists.objectsHash {
+		return lists.objectsHash
+	}
+	return hashList(canonicalSum)
 }
 
 // summarizeLists takes the summary of a narrowed copy from its member objectsHashName. Nothing can verify that member,
@@ -140,7 +184,9 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 		case name.Str == "bizTransactionList":
 			transactions = value
 		case name.Str == "parentID" && value.Str != "", isObjectList(name.Str) && hasElements(value):
-			hasObject = true
+			if hasObject = true; strings.HasSuffix(name.Str, "uantityList") {
+				lists.quantityList, lists.quantityListName = value, name.Str
+			}
 		}
 	}
 	lists.hasTransactionKeys = !hasObject && hasElements(transactions)
@@ -156,7 +202,7 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 	case !lists.hasTransactionKeys:
 		lists.detailsHash = hashLinkDetails(event)
 	case !isNarrowed:
-		encoder := canonicalEncoder{keepsEmptyMembers: true}
+		encoder := canonicalEncoder{keepsRedundancy: true}
 		encoder.addValue("bizTransactionList", "", transactions, maxValueDepth)
 		lists.detailsHash = fmt.Sprintf("%x", computeDigest(encoder.buffer))
 	}

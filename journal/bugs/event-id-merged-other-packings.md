@@ -6,8 +6,8 @@
 
 **Cause.** The identity of an event with an ID covered its facts, except the type of the link, whether a quantity is an observation, and whether it has an amount. The last made an unpacking of 0 equal one of everything.
 
-**Fix.** It covers all three.
+**Fix.** The exact digest covers all three. The loose one [does not](upgrade-withdrew-a-stored-correction.md).
 
 **Test.** `TestCorrectionOfAPackingUnderTheSameEventIDCounts`, whose three cases fail without the fix.
 
-**Cost.** It is part of custody version 8. A stored declaration that differs from its event in one of these no longer withdraws it.
+**Cost.** It is part of custody version 8. Two stored events that differ only in one of these now both count.

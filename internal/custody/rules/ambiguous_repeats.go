@@ -18,8 +18,8 @@ func (i identity) mayEqualItsCorrection() bool {
 	return i.ListDetail == epcis.ListDetailUnknown && !i.isAmbiguousRepeat
 }
 
-func (f fact) isAmbiguousRepeat() bool {
-	return f.hasIdentity() && f[factHeaderSize+2*digestSize]&repeatFlag != 0
+func (f fact) hasIdentityFlag(flag byte) bool {
+	return f.hasIdentity() && f[factHeaderSize+2*digestSize]&flag != 0
 }
 
 // hasIncompleteCopy reports whether the list has a delivery of the event exact, and whether that may equal its correction.

@@ -87,15 +87,16 @@ func (g *looseGroup) judgeEvent(event identity) (status eventStatus) {
 
 // mayHaveLooseMatch reports whether applyLooseMatches can change the list.
 func (l FactList) mayHaveLooseMatch() bool {
-	handOverCount, hasPlain := 0, false
+	handOverCount, hasPlain, hasCanonical := 0, false, false
 	for f := range l.VisitFacts {
-		if f.GetKind() == Withdrawal || f.isAmbiguousRepeat() {
+		if f.GetKind() == Withdrawal || f.hasIdentityFlag(repeatFlag) {
 			return true
 		} else if f.GetKind() == HandOver {
-			handOverCount, hasPlain = handOverCount+1, hasPlain || f.getIdentity().isPlain
+			handOverCount, hasPlain = handOverCount+1, hasPlain || f.hasIdentityFlag(plainFlag)
 		}
+		hasCanonical = hasCanonical || f.hasIdentityFlag(canonicalFlag)
 	}
-	return hasPlain && handOverCount > 1
+	return hasPlain && handOverCount > 1 || hasCanonical
 }
 
 // HasLooseMatch reports whether another event or a declaration in the list has the Identity.Loose of f.
@@ -116,7 +117,7 @@ func applyLooseMatches(facts FactList) FactList {
 	groups, maxEvictedTimes := groupDeclarations(facts), facts.findMaxEvictedTimes()
 	// hasPlainDelivery has the Loose of each hand-over so far, and whether any with it was plain.
 	hasPlainDelivery := map[epcis.Digest]bool{}
-	parts := slices.Collect(facts.VisitFacts)
+	parts, deliveries := slices.Collect(facts.VisitFacts), deliveryIndex{}
 	for index, f := range slices.Backward(parts) {
 		kind, event := f.GetKind(), f.getIdentity()
 		if event.isZero() || kind == Withdrawal || kind == withdrawnEvent || kind >= factKindCount || f.getStatedTime() <= maxEvictedTimes[kind] {
@@ -137,9 +138,33 @@ func applyLooseMatches(facts FactList) FactList {
 			parts[index] = nil
 		case eventUncertain:
 			parts[index] = appendUncertainFact(nil, f)
+		case eventValid:
+			parts[index] = deliveries.reduceRepeat(f)
 		}
 	}
 	return FactList(slices.Concat(parts...))
+}
+
+// deliveryIndex has the identity of the first valid delivery of each event, by canonical digest.
+type deliveryIndex map[eventFact]identity
+
+// reduceRepeat returns f, or what mergeFacts keeps of a repeat if an earlier call had another spelling of its event.
+func (d deliveryIndex) reduceRepeat(f fact) fact {
+	delivery := f.getStatement()
+	key := eventFact{delivery.identity.getCanonical(), f.GetKind()}
+	if key.kind.isPacking() {
+		key.kind = repeatedLink
+	}
+	first, isRepeated := d[key]
+	switch {
+	case !isRepeated:
+		d[key] = delivery.identity
+		return f
+	case key.kind == repeatedLink:
+		delivery.identity = first
+		return delivery.appendFact(nil, repeatedLink, "")
+	}
+	return nil
 }
 
 // appendUncertainFact appends the fact that stands for f if its event may be withdrawn. It keeps

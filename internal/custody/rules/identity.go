@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -8,7 +9,7 @@ import (
 
 // identity is that of the event that states a fact. It is zero if the event has no eventTime.
 //
-//	exact:16 loose:16 flags:u8 [transactions:u64]
+//	exact:16 loose:16 flags:u8 [canonical:16] [transactions:u64]
 type identity struct {
 	epcis.Identity
 	// isPlain reports a payload outside EPCIS, which every event with the same Loose repeats.
@@ -30,9 +31,15 @@ const (
 	plainFlag      = 0x04
 	uncertainFlag  = 0x08
 	repeatFlag     = 0x10
+	canonicalFlag  = 0x20
 )
 
 func (i *identity) isZero() bool { return i.Exact == epcis.Digest{} }
+
+func (i *identity) hasCanonical() bool { return i.Canonical != epcis.Digest{} }
+
+// getCanonical returns the digest that all spellings of the event share.
+func (i *identity) getCanonical() epcis.Digest { return cmp.Or(i.Canonical, i.Exact) }
 
 func (i *identity) appendEncoding(buffer []byte) []byte {
 	if i.isZero() {
@@ -48,7 +55,12 @@ func (i *identity) appendEncoding(buffer []byte) []byte {
 	if i.isAmbiguousRepeat {
 		flags |= repeatFlag
 	}
-	if buffer = append(append(append(buffer, i.Exact[:]...), i.Loose[:]...), flags); i.Transactions == 0 {
+	if buffer = append(append(buffer, i.Exact[:]...), i.Loose[:]...); i.hasCanonical() {
+		buffer = append(append(buffer, flags|canonicalFlag), i.Canonical[:]...)
+	} else {
+		buffer = append(buffer, flags)
+	}
+	if i.Transactions == 0 {
 		return buffer
 	}
 	return binary.BigEndian.AppendUint64(buffer, i.Transactions)
@@ -62,8 +74,12 @@ func decodeIdentity(encoded []byte) (i identity) {
 	i.Exact, i.Loose = epcis.Digest(encoded), epcis.Digest(encoded[digestSize:])
 	i.ListDetail, i.isPlain, i.isUncertain = epcis.ListDetail(flags&listDetailMask), flags&plainFlag != 0, flags&uncertainFlag != 0
 	i.isAmbiguousRepeat = flags&repeatFlag != 0
-	if transactions := encoded[minIdentitySize:]; len(transactions) == 8 {
-		i.Transactions = binary.BigEndian.Uint64(transactions)
+	remainder := encoded[minIdentitySize:]
+	if flags&canonicalFlag != 0 && len(remainder) >= digestSize {
+		i.Canonical, remainder = epcis.Digest(remainder), remainder[digestSize:]
+	}
+	if len(remainder) == 8 {
+		i.Transactions = binary.BigEndian.Uint64(remainder)
 	}
 	return i
 }

@@ -242,15 +242,17 @@ func (l FactList) isWellFormed() bool {
 	return len(l) == 0
 }
 
+// eventFact identifies one of the facts that an event states.
+type eventFact struct {
+	digest epcis.Digest
+	kind   factKind
+}
+
 // mergeFacts returns the facts of both lists, without the exact matches of earlier events. A packing's
 // repetition becomes a repeatedLink, and the exact match of a declaration a withdrawnEvent.
 func mergeFacts(a, b FactList) (merged FactList) {
 	all := appendAmbiguousRepeats(slices.Collect(slices.Concat(a, b).VisitFacts))
 	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.GetOrder(), x.GetOrder()) })
-	type eventFact struct {
-		digest epcis.Digest
-		kind   factKind
-	}
 	firstIndexes := map[eventFact]int{}
 	for index, f := range all {
 		firstIndexes[eventFact{f.getDigest(), f.GetKind()}] = index

@@ -80,6 +80,9 @@ func parseStatement(event *Event) (s statement) {
 		s.setEventTime(facts.Time)
 		if s.identity.Identity, s.isParent = facts.Identity, facts.IsParent; holder != "" {
 			s.identity.Exact, s.identity.Loose = s.identity.Exact.Extend(holder), s.identity.Loose.Extend(holder)
+			if s.identity.hasCanonical() {
+				s.identity.Canonical = s.identity.Canonical.Extend(holder)
+			}
 		}
 	} else if holder != "" && timeText != "" {
 		if eventTime, err := epcis.ParseEventTime(timeText); err == nil {
