@@ -11,8 +11,9 @@ A process cannot delete another user's rows, and root must not follow a path tha
 
 **Tests.** `TestErasureReachesSharedRowsAfterTheCacheDirectoryGetsAnotherPath` and `TestEachStartReportsTheSharedRowsOfAnotherUserUntilTheyAreDeleted`.
 
-**Not fixable in the view.** A stopped view keeps content that is erased later, in shared memory as in its cache directory, until its next start. No process of its user runs that could see the tombstone,
+**Still open.** A stopped view keeps content that is erased later, in shared memory as in its cache directory, until its next start. No process of its user runs that could see the tombstone,
 a tmpfs has no expiry, and deleting the rows at each stop would not cover a kill.
-Encrypting the rows would help only under a key that the replicas hold and destroy at each tombstone. That needs a new protocol, and a view would lose all its rows after any erasure during its downtime. It is not built.
+Encrypting the rows would help only under a key that the replicas hold and destroy at each tombstone. That needs a new protocol, and a view would lose all its rows after any erasure during its downtime. It is untried.
+So is keeping no rows outside the process, which would fix it and cost only the speed of a restart.
 
 **Cost.** None.

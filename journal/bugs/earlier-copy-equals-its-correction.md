@@ -11,7 +11,7 @@ the same reads, and a large event has its first payload in another entry. Once t
 
 **Test.** `TestStoredCorrectionOfOnlyTheTransactionsNamesTheHolder`, which is expected to fail.
 
-**No complete fix is possible.** Take two logs with an event, its declaration and a third delivery, which is a repeat in one log and a correction of only the transactions in the other. They differ only in the payload under the first key, and the holders differ.
+**After the first key's erasure, no node has the right holder.** Take two logs with an event, its declaration and a third delivery, which is a repeat in one log and a correction of only the transactions in the other. They differ only in the payload under the first key, and the holders differ.
 After that key's erasure each keeps a salted commitment, without the salt, so no node can tell them apart. Before it, a query could. But then erasing one shipment would change another's holder and links,
 while a view's caches and the check for holds assume that it changes neither. That partial fix is not built.
 
@@ -21,3 +21,5 @@ while a view's caches and the check for holds assume that it changes neither. Th
 **Reviewed, and not built: reading the first payload at query time, for an ambiguous row only.** The ambiguous rows are not few. A correction that was delivered once leaves the row of a plain event and its declaration, as the attempt above showed.
 So every withdrawn copy of that release would need its entry, often from the object store, in `get`, in the scan and both indexes of `holdings`, and in the check for holds. And the erasure of the first key would then withdraw that correction again,
 which changes another shipment's holder or container without any check. The design trades a stable error for one that an erasure brings back.
+
+**Untried.** Those reasons are speed and complexity, and do not show that no fix exists. A query could read the first payload, and once that is erased answer with an unknown holder and the holds of both readings. No answer would then be wrong.

@@ -21,5 +21,7 @@ an upgraded node refuses the erasure of such a hold by a program of 9733fbdfae7e
 **Still open.** In a shard from level 1, a pair that a node of an earlier release has admitted counts unchecked (`TestForgedHoldReferenceAtTheFirstFeatureLevelPutsNoShipmentOnHold`, which also asserts the refusal at level 1).
 A release of the shipment lifts such a hold.
 
-**No fix is possible for those.** Take two logs with an erased hold and a reference from it to one GS1 identifier. In one the hold's key was an unlisted spelling of that identifier, and in the other an unrelated key. After compaction they differ only in the stub's hashes.
+**After compaction, no node can refute such a pair.** Take two logs with an erased hold and a reference from it to one GS1 identifier. In one the hold's key was an unlisted spelling of that identifier, and in the other an unrelated key. After compaction they differ only in the stub's hashes.
 An identifier has unboundedly many spellings, so no search of them can refute the reference. A missing posting cannot either: a replica that built its index after the erasure has none in either log. Ignoring such references would hide the true hold of the first log, which is worse.
+
+**Untried.** Before compaction, an upgraded replica still has the hold's key, and could check the pair. After it, `get` could mark such a hold as unproved.

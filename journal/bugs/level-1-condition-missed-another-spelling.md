@@ -14,8 +14,9 @@ The race in `TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling` no
 
 **Cost.** Such conditions need `upgrade finalize`. An event that was erased before any replica indexed it is still missed, since only a hash of its spelling remains;
 `TestConditionCountsAnUnlistedSpellingThatWasErasedBeforeItsIndex` is expected to fail.
-No node has the fact that a fix needs: a stub does not show whether its key was a GS1 identifier at all. A refusal would therefore hit the first condition of every new GS1 key, for ever, in any shard with one such stub.
-The same holds for `get` of a hold that was erased without a reference: its stub equals that of a hold under any other key, so [an answer of "unknown"](../decisions/stored-spellings.md) would hit every GS1 identifier.
+No node has the fact that an exact answer needs: a stub does not show whether its key was a GS1 identifier at all. A refusal would therefore hit the first condition of every new GS1 key, for ever, in any shard with one such stub.
+The same holds for `get` of a hold that was erased without a reference: its stub equals that of a hold under any other key, so [an answer of "unknown"](../decisions/stored-spellings.md) would hit every GS1 identifier of a shard that has such a hold.
+That refusal and that answer would end the wrong results, at this cost in availability. Both are untried.
 
 **A bug of this fix.** A model-run review found that it also refused the impossible position with which an outbox uses up the sequence number of a port's false condition.
 That entry stayed queued, with an unknown outcome, until `upgrade finalize`. The replica now judges that position (`TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings`).

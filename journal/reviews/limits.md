@@ -30,6 +30,7 @@ A third model argued that [a repeat that is not queued](../bugs/outbox-stored-th
 The first also agreed to one clause of these known issues, which stay listed for their other clauses or until those are fixed:
 a signer that was already replaced in a shard; a tombstone that no copy records; a forged reference that is already saved;
 a spelling that was erased before its index; a broker's first grant during an outage of the country's shard; a late renewal without a pin; and a client that was cut off while all its addresses vanished.
+A later model-run review named untried designs for [the reference](../bugs/forged-hold-reference.md) and [the spelling](../bugs/level-1-condition-missed-another-spelling.md).
 
 ## Fixes that it proposed for issues that are still open
 
