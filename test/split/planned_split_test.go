@@ -48,9 +48,9 @@ func TestNodesSaveAPlannedSplitAfterItsKeyHasUsedEveryStream(t *testing.T) {
 	f.MustRun("", "audit", "nl/*")
 }
 
-// waitUntilNodesHaveReachedRegistry returns once each node can tell a new shard from one that it has lost.
-func (f *fixture) waitUntilNodesHaveReachedRegistry() {
-	for _, node := range f.Nodes {
+// waitUntilNodesHaveReachedRegistry returns once each of nodes can tell a new shard from one that it has lost.
+func (f *fixture) waitUntilNodesHaveReachedRegistry(nodes ...*devcluster.Process) {
+	for _, node := range nodes {
 		harness.WaitUntil(f.t, node.Name+" has reached the registry", func() bool {
 			ctx := harness.NewContext(f.t)
 			endpoint := testutil.Must(f.Client.GetEndpoint(ctx, "nl", node.Name))
@@ -64,7 +64,7 @@ func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDown(t *testing.T) {
 	for name, index := range map[string]int{"founder": 0, "other node": 2} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, devcluster.Options{})
-			f.waitUntilNodesHaveReachedRegistry()
+			f.waitUntilNodesHaveReachedRegistry(f.Nodes...)
 			creation, plan := f.planPort(f.Nodes...)
 			f.Nodes[index].Kill()
 			f.configureRegistry(creation, plan)
@@ -94,15 +94,32 @@ func TestWriterKeepsItsCountrysShardWhileOneOfItsNewPortsTwoNodesIsDown(t *testi
 	creation, plan := f.planPort(f.Nodes[:2]...)
 	f.Nodes[1].Kill()
 	f.configureRegistry(creation, plan)
+	testutil.ExpectFailure(t, string(entry.CodeNotReady), f.appendToUnfoundedPort())
+}
+
+func TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDownAndAnotherHasANewDisk(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 5, ReplicaCount: 5})
+	f.waitUntilNodesHaveReachedRegistry(f.Nodes...)
+	creation, plan := f.planPort(f.Nodes[:3]...)
+	emptied := f.Nodes[1]
+	f.Nodes[2].Kill()
+	testutil.RequireNoError(t, emptied.Wipe())
+	f.configureRegistry(creation, plan)
+	f.MustStart(emptied)
+	f.waitUntilNodesHaveReachedRegistry(emptied)
+	testutil.ExpectFailure(t, string(entry.CodeNotReady), f.appendToUnfoundedPort())
+}
+
+// appendToUnfoundedPort requires that the country's shard takes events, and returns the refusal of an event for the port.
+func (f *fixture) appendToUnfoundedPort() (err error) {
 	f.MustRun(harness.FormatEvents("country", 1), "append", string(country))
-	var err error
 	// On a busy machine, an attempt can end before any replica has answered.
-	harness.WaitUntil(t, "the port's writer gets an answer", func() bool {
+	harness.WaitUntil(f.t, "the port's writer gets an answer", func() bool {
 		result := f.Run(harness.FormatEvents("port", 1), "append", string(port), "--timeout", "3s")
 		if err = nil; result.ExitCode != 0 {
 			err = errors.New(result.Stdout)
 		}
 		return err == nil || strings.Contains(result.Stdout, string(entry.CodeNotReady))
 	})
-	testutil.ExpectFailure(t, string(entry.CodeNotReady), err)
+	return err
 }

@@ -4,6 +4,7 @@
 package fakecluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -84,6 +85,8 @@ type Behavior struct {
 	IsPaused, IsDown bool
 	// HoldsHandshakes delays new connections until the behavior changes.
 	HoldsHandshakes bool
+	// Certificate replaces the self-signed one, which clients refuse once the registry has a CA.
+	Certificate *tls.Certificate
 	// IsIsolated makes the node unable to confirm heads or to name a leader.
 	IsIsolated bool
 	// Redirect is sent to every subscriber that accepts one.
@@ -164,7 +167,7 @@ func (c *Cluster) startNode(name string, signer *entry.Signer, listener net.List
 			if err != nil || n.getBehavior().IsDown {
 				return &tls.Certificate{}
 			}
-			return certificate
+			return cmp.Or(n.getBehavior().Certificate, certificate)
 		},
 	}
 	var serving sync.WaitGroup
