@@ -12,4 +12,7 @@
 
 **Tests.** `TestIdleShardsReplaceTheChunksThatAnEarlierCopyOfTheStoreLacks` and `TestLostChunkIsDetectedOnce`.
 
-**Cost.** One more listing of each store from each node in 2 s. A node needs up to 2 s for each shard that it leads to notice, and `status` passes until then.
+**Cost.** One more listing of each store from each node in 2 s.
+
+**Open.** The promise is 2 s. A node needs up to 2 s for each shard that it leads, and `status --check` passes until then. The rejected listing of every tail would keep the promise, at 43,200 requests a day for each idle shard and store, in place of 288.
+`TestOnePollDetectsAnEarlierCopyOfTheStore` is the expected failure.

@@ -11,4 +11,4 @@ A node's start and a restore from a backup delete the file first. An earlier rel
 
 **Test.** `TestRestoreFromTheStoreReplacesOnlyTheDataOfAnInterruptedOne`.
 
-**Cost.** One file during the restore. `restore --topology` and `init` generate keys, and still refuse a directory that has the country.
+**Cost.** One file during the restore. `restore --topology` and `init` generate keys, and still refuse a directory that has the country. Neither promises a repeat there: the help of `restore` asks for a directory without the country, and the refusal says to choose another.

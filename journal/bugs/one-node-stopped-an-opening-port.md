@@ -24,4 +24,4 @@ With the link between the founder and another node cut, `append` got a receipt o
 Nodes of earlier releases do not count toward the majority. An earlier `shard create` takes the new answer for a founded port, and splits the country's shard. That stops the port's running writers too, which it did not before, so the upgrade steps begin with that command. [`recover` did the same](recover-split-an-unfounded-port.md).
 
 **What remains.** The clients still fail while the port has neither a majority of voters nor one of replicas that have never joined: in a set of two, or if a second node has joined and one of the two fails before the third has.
-A node that reached the registry only after the port's creation, following a reboot or with a new disk, cannot claim never to have joined. `TestWriterKeepsItsCountrysShardWhileOneOfItsNewPortsTwoNodesIsDown` is the expected failure.
+A node that reached the registry only after the port's creation, following a reboot or with a new disk, cannot claim never to have joined. `TestWriterKeepsItsCountrysShardWhileOneOfItsNewPortsTwoNodesIsDown` and `TestWriterKeepsItsCountrysShardWhileANodeOfItsNewPortIsDownAndAnotherHasANewDisk` are the expected failures.

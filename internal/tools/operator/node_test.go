@@ -41,7 +41,7 @@ func TestConcurrentAddNodeRegistersTheConfiguredAddress(t *testing.T) {
 	registered, _ := cluster.Country.GetRegistry().FindNodeByName("nl-2")
 	var err error
 	if config := testutil.Must(node.LoadConfig(filepath.Join(directory, provision.NodeConfigFileName))); config.ListenAddress != registered.Address {
-		err = fmt.Errorf("listen_address is %s, but the registry has %s; the second call returned %v", config.ListenAddress, registered.Address, addSecond())
+		err = fmt.Errorf("listen_address is %s, but the registry has %s; the second call has succeeded: %t", config.ListenAddress, registered.Address, addSecond() == nil)
 	}
-	testutil.ExpectFailure(t, "but the registry has "+firstAddress+"; the second call returned <nil>", err)
+	testutil.ExpectFailure(t, "but the registry has "+firstAddress+"; the second call has succeeded: true", err)
 }
