@@ -30,9 +30,9 @@ func checkRecoveryWithContradictingLog(t *testing.T, receiptCount int) {
 	if !strings.Contains(refusal, fmt.Sprintf("verify up to %d and would replace the contradicting entries", lastPosition)) {
 		t.Fatalf("recover does not offer the stored records: %s", refusal)
 	}
-	cluster.RecoverRegistry()
+	recoverRegistryAt(t, cluster, 2)
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)))
-	requireResumedShardWithRegistryAt(t, cluster, 2)
+	requireResumedShard(t, cluster)
 	testutil.RequireNoError(t, checkChainHashes(cluster, receipts))
 }
 
@@ -44,10 +44,10 @@ func TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry(t *testing.T) {
 	offer := fmt.Sprint("nl/rtm=", receipts[0].Position-1)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after "+offer, "nl/rtm")
 	waitForRecoverRefusal(t, cluster, "would replace the contradicting entries", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", receipts[0].Position))
-	cluster.RecoverRegistry()
+	recoverRegistryAt(t, cluster, 2)
 	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", offer)
 	removeQuarantinedDamage(t, cluster, damagedKey)
-	requireResumedShardWithRegistryAt(t, cluster, 2)
+	requireResumedShard(t, cluster)
 	if result := cluster.MustRun("", "read", "nl/rtm"); strings.Contains(result.Stdout, loggedKey) {
 		t.Fatalf("the shard has the unapplied entry: %s", result)
 	}

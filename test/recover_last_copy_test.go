@@ -83,9 +83,9 @@ func requireRecoveryThrough(t *testing.T, cluster *harness.Cluster, receipts []h
 	t.Helper()
 	position := receipts[len(receipts)-1].Position
 	testutil.RequireNoError(t, checkOfferedPosition(t, cluster, position))
-	cluster.RecoverRegistry()
+	recoverRegistryAt(t, cluster, registryPosition)
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "accept the loss", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", position)))
-	requireResumedShardWithRegistryAt(t, cluster, registryPosition)
+	requireResumedShard(t, cluster)
 	requireReceiptsInLog(t, cluster, receipts)
 	cluster.MustRun("", "compact", "nl/rtm")
 }

@@ -84,10 +84,10 @@ func checkSalvageWithShorterLog(t *testing.T, keys ...string) {
 	}
 	cluster.MustStart(cluster.Nodes...)
 	waitForRecoverRefusal(t, cluster, "--accept-loss-after nl/rtm=3", "nl/rtm")
-	cluster.RecoverRegistry()
+	recoverRegistryAt(t, cluster, 2)
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, failureText, "nl/rtm", "--accept-loss-after", "nl/rtm=3"))
 	removeQuarantinedDamage(t, cluster, keys[1])
-	requireResumedShardWithRegistryAt(t, cluster, 2)
+	requireResumedShard(t, cluster)
 	requireNoSalvagedRecords(t, cluster)
 }
 
@@ -171,7 +171,7 @@ func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {
 			}
 			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 			cluster.MustStart(cluster.Nodes...)
-			cluster.RecoverRegistry()
+			recoverRegistryAt(t, cluster, 1)
 			err := waitForRecoverOutcome(t, cluster, "is damaged and no peer repaired it", "nl/rtm", "--accept-loss-after", "nl/rtm=9")
 			testutil.RequireNoError(t, err)
 			requireResumedShard(t, cluster)
@@ -179,17 +179,17 @@ func TestRecoverKeepsIntactRecordsWithDamagedMetadata(t *testing.T) {
 	}
 }
 
-// requireResumedShard recovers the registry, and checks that nl/rtm appends, becomes healthy and passes an audit.
-func requireResumedShard(t *testing.T, cluster *harness.Cluster) {
-	t.Helper()
-	requireResumedShardWithRegistryAt(t, cluster, 1)
-}
-
-func requireResumedShardWithRegistryAt(t *testing.T, cluster *harness.Cluster, registryPosition int) {
+// recoverRegistryAt waits until the registry has a leader, and accepts no loss at or before registryPosition.
+func recoverRegistryAt(t *testing.T, cluster *harness.Cluster, registryPosition int) {
 	t.Helper()
 	harness.WaitUntil(t, "the registry resumes", func() bool {
 		return cluster.Run("", "recover", "nl/_registry", "--accept-loss-after", fmt.Sprint("nl/_registry=", registryPosition)).ExitCode == 0
 	})
+}
+
+// requireResumedShard checks that nl/rtm appends, becomes healthy and passes an audit.
+func requireResumedShard(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
 	receipts := appendForReceipts(t, cluster, 1)
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
 	requireReceiptsInLog(t, cluster, receipts)

@@ -34,8 +34,13 @@ func TestRestoredShardDoesNotResumeUnderARefusedRegistry(t *testing.T) {
 
 func TestRestoredShardDoesNotResumeBesideALongerDamagedRegistryCopy(t *testing.T) {
 	t.Parallel()
-	cluster, _, heads := loseAllButADamagedCopy(t, createPortOnSurvivor, damageCopyState)
+	var replicas []*devcluster.Process
+	cluster, survivor, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, registryNodes []*devcluster.Process, survivor *devcluster.Process) {
+		replicas = registryNodes
+		createPortOnSurvivor(cluster, replicas, survivor)
+	}, damageCopyState)
 	waitForRecoverRefusal(t, cluster, recovery.StaleRegistryReason, "nl/rtm", "--head", heads)
+	cluster.WaitForNodeRefusal(replicas[0], "nl/rtm", filepath.Join(heads, "nl.rtm.head"), recovery.StaleRegistryReason, "the damaged copy of the registry on node "+survivor.Name)
 	harness.WaitUntil(t, "the dry run with the registry has no refusal", func() bool {
 		result := cluster.Run("", "recover", "nl/*", "--head", heads, "--dry-run")
 		return result.ExitCode == 0 && !strings.Contains(result.Stdout, `"refusal"`)

@@ -50,6 +50,7 @@ func TestRecoverResumesNoShardThatOnlyTheStoredRegistryHasMoved(t *testing.T) {
 	}
 	offer := regexp.MustCompile(`nl/rtm=\d+`).FindString(waitForRefusal("has moved shard nl/rtm").Stderr)
 	waitForRefusal(recovery.StaleRegistryReason, "--head", filepath.Join(backup, "heads", "nl.rtm.head"))
+	cluster.WaitForNodeRefusal(source, shard, filepath.Join(backup, "heads", "nl.rtm.head"), recovery.StaleRegistryReason, "has moved shard nl/rtm")
 	waitForRefusal(recovery.StaleRegistryReason, "--accept-loss-after", offer)
 	cluster.MustRun("", "recover", "nl/*", "--head", filepath.Join(backup, "heads"), "--accept-loss-after", fmt.Sprint("nl/_registry=", position))
 	cluster.MustRun(laterEvent, "append", shard)
