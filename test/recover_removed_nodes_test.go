@@ -1,13 +1,16 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -51,6 +54,55 @@ func TestRecoverPassesARemovedNodeWithoutNewRecords(t *testing.T) {
 	harness.WaitUntil(t, "the registry resumes", func() bool { return f.cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
 	refusal := "the removed nodes " + f.removed.Name + " still run"
 	testutil.ExpectFailure(t, refusal, waitForRecoverOutcome(t, f.cluster, refusal, "nl/rtm", "--head", heads))
+}
+
+// The recovery of the longer registry would make the removed node abandon its own, and stop answering.
+func TestRegistryRecoveryNamesARemovedNodeThatFollowsAShorterRegistry(t *testing.T) {
+	t.Parallel()
+	f := createRemovedNodeFixture(t)
+	cluster, heads := f.cluster, filepath.Join(f.newer, "heads")
+	for _, process := range cluster.Nodes {
+		restoreOnNode(cluster, process, f.older)
+	}
+	cluster.MustStart(cluster.Nodes...)
+	harness.WaitUntil(t, "the older backup resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(f.older, "heads")).ExitCode == 0
+	})
+	cluster.MustRun(`{"key":"interim","type":"gate_in"}`, "append", "nl/rtm")
+	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
+	harness.WaitUntil(t, "the removed node has copied the epoch", func() bool { return waitForRegistryHead(t, f.removed).Size >= size })
+
+	wipeNodes(t, f.remaining)
+	restoreOnNode(cluster, f.remaining, f.newer)
+	cluster.MustStart(f.remaining)
+	cluster.WaitForNodeRefusal(f.remaining, "nl/_registry", filepath.Join(heads, "nl._registry.head"), "the removed nodes "+f.removed.Name+" still run with a replica of nl/rtm")
+	harness.WaitUntil(t, "the country resumes with the named node", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", heads, "--lost-node", fmt.Sprint("#", f.removedNumber)).ExitCode == 0
+	})
+}
+
+func TestRecoverWithAReadOnlyStoreNamesARemovedNode(t *testing.T) {
+	t.Parallel()
+	f := createRemovedNodeFixture(t)
+	cluster, heads := f.cluster, filepath.Join(f.newer, "heads")
+	for _, process := range cluster.Nodes {
+		restoreOnNode(cluster, process, f.older)
+	}
+	cluster.MustStart(cluster.Nodes...)
+	cluster.ResumeWithoutRegistry(f.removed, "nl/rtm", filepath.Join(f.older, "heads", "nl.rtm.head"))
+	cluster.MustRun(`{"key":"interim","type":"gate_in"}`, "append", "nl/rtm")
+
+	wipeNodes(t, f.remaining)
+	path, config := f.remaining.Command[len(f.remaining.Command)-1], map[string]any{}
+	testutil.RequireNoError(t, json.Unmarshal(testutil.Must(os.ReadFile(path)), &config))
+	store := t.TempDir()
+	testutil.RequireNoError(t, errors.Join(os.Mkdir(filepath.Join(store, "country"), 0o700), os.WriteFile(filepath.Join(store, "country", "nl"), nil, 0o600)))
+	config["object_store"] = "file://" + store + "?access=read-only"
+	testutil.RequireNoError(t, fileutil.WriteJSON(path, config, 0o600))
+	restoreOnNode(cluster, f.remaining, f.newer)
+	cluster.MustStart(f.remaining)
+	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
+	waitForRecoverRefusal(t, cluster, "the removed nodes "+f.removed.Name+" still run", "nl/rtm", "--head", heads)
 }
 
 func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {

@@ -43,3 +43,8 @@ func (s *State) IsSignedByOpenSet(head proof.Head) bool {
 		return proof.VerifyHead(head, s.ListReplicaKeys(set)) == nil
 	})
 }
+
+// HasEpoch reports whether the registry has accepted the epoch with number. Every history has the number 0.
+func (s *State) HasEpoch(number uint64) bool {
+	return number == 0 || slices.ContainsFunc(s.epochs, func(epoch entry.Epoch) bool { return epoch.Number == number })
+}

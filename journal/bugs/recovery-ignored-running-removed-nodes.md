@@ -1,4 +1,4 @@
-# A recovery gave up the receipts of running, removed nodes
+# A recovery gave up the receipts of running, removed nodes (partly open)
 
 **Found by** an independent model-run test of the fix for [a shard that resumed before its registry](shard-resumed-before-its-registry.md).
 
@@ -15,8 +15,17 @@ The port had resumed through `--accept-loss-after`, through a `recover` of the p
 
 **Second fix.** A port [no longer resumes before its registry](shard-resumed-before-its-registry.md).
 
-**What remains** is a limit. An operator can recover the shorter registry, which accepts the loss of the longer one, and later wipe it and restore the longer one after all. An earlier release's command can also still resume a port first.
-The second restore then gives up what the port has taken meanwhile, like any receipt after the given heads. A removed node that does not answer counts as lost without a flag, since most are gone for good, and no other node has a trace of its receipts.
-In one run, a removed node that had followed the shorter registry's epoch stopped answering once it learned the longer one's. That test ends with this expected failure.
+**Third fix.** An independent model-run test of recoveries showed that the check missed the case that was left: an operator recovers the shorter registry, and later restores the longer one after all.
+The longer registry's recovery made the removed node abandon its own copy and restart, after which it waits for its listing and serves no status. The port's recovery then took it for gone.
+The registry's own recovery now refuses first, if a removed node with a replica follows an epoch that this registry lacks. An ordinary restore has no such node, and needs no flag.
+A node with `access=read-only`, which feature level 1 requires, had also skipped the whole check for the sake of rehearsals. It now skips only the nodes that the root keys have removed, as `restore --topology` does.
 
-The check first refused every rehearsal beside a running country, which `TestCountryIsRehearsedAndThenRestoredWithoutItsNodeKeys` showed. A node whose store has `access=read-only` now skips it.
+**Tests** of the third fix: `TestRegistryRecoveryNamesARemovedNodeThatFollowsAShorterRegistry` and `TestRecoverWithAReadOnlyStoreNamesARemovedNode`. The registry's recovery can now also wait 3 s for a removed node's address.
+
+**Still open.** A removed node that is stopped or cut off, or has restarted since it learned of its removal, counts as lost without a flag. So does one that the root keys have removed, beside a read-only store.
+`TestRecoverNamesARemovedNodeThatHasResumedItsShard` ends with this expected failure. No other node has a trace of those receipts. Two designs were considered, and not built:
+
+- `--lost-node` for every silent removed node would close it, but adds a flag to every restore of a country that has ever replaced a node, which would teach operators to give it unread.
+- A status from an unlisted node would cover the restarted one. Nodes with an older registry would take that answer for a listed node's, and the restart itself still leaves a gap.
+
+Keeping both histories is impossible, since they use the same positions.

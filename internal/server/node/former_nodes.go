@@ -51,17 +51,15 @@ func fetchFormerStatus(ctx context.Context, former entry.Node) *api.GetStatusRes
 	return status
 }
 
-// checkRemovedNodes fails if a removed node outside lostNodes answers, and still stores a replica of the named data shard.
-// It may have resumed that shard under a shorter registry. A rehearsal has removed all nodes of a country that keeps running.
+// checkRemovedNodes fails if a removed node outside lostNodes answers, and may have receipts that the recovery of the named shard gives up.
 func (n *Node) checkRemovedNodes(ctx context.Context, version *registrycopy.Version, name entry.ShardName, lostNodes []uint16) error {
-	if objectstore.IsReadOnly(n.config.ObjectStore) {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
 	defer cancel()
 	definition, _ := version.GetShard(name)
 	removed := slices.DeleteFunc(version.ListRemovedNodes(), func(node entry.Node) bool {
-		return name.IsRegistry() || !definition.HadReplicaOn(node.Number) || slices.Contains(lostNodes, node.Number)
+		// A rehearsal has replaced all nodes of a country that keeps running.
+		isRehearsed := objectstore.IsReadOnly(n.config.ObjectStore) && slices.Contains(version.ReplacedNodes, node.Number)
+		return isRehearsed || !name.IsRegistry() && !definition.HadReplicaOn(node.Number) || slices.Contains(lostNodes, node.Number)
 	})
 	slices.SortFunc(removed, func(a, b entry.Node) int { return cmp.Compare(a.Number, b.Number) })
 	statuses := make([]*api.GetStatusResponse, len(removed))
@@ -70,17 +68,30 @@ func (n *Node) checkRemovedNodes(ctx context.Context, version *registrycopy.Vers
 		probes.Go(func() { statuses[i] = fetchFormerStatus(ctx, node) })
 	}
 	probes.Wait()
-	var names, numbers []string
+	var names, numbers, shards []string
 	for i, node := range removed {
-		if slices.Contains(statuses[i].GetStoredShards(), string(name)) {
-			names, numbers = append(names, node.Name), append(numbers, fmt.Sprint("#", node.Number))
+		if found := listConflictingReplicas(version, name, statuses[i]); len(found) > 0 {
+			names, numbers, shards = append(names, node.Name), append(numbers, fmt.Sprint("#", node.Number)), append(shards, found...)
 		}
 	}
 	if len(names) == 0 {
 		return nil
 	}
+	slices.Sort(shards)
 	return entry.Errorf(entry.CodeUnsafeChange, "the removed nodes %s still run with a replica of %s, and may hold receipts that this history would lack; "+
-		"copy their disks, and to give those receipts up add --lost-node '%s'", strings.Join(names, ","), name, strings.Join(numbers, ","))
+		"copy their disks, and to give those receipts up add --lost-node '%s'", strings.Join(names, ","), strings.Join(slices.Compact(shards), ","), strings.Join(numbers, ","))
+}
+
+// listConflictingReplicas returns the replicas in a removed node's status that refuse the recovery of the named shard. A data
+// shard's may have resumed under a shorter registry. The registry's recovery is refused by every replica of a node that follows
+// an epoch which version lacks: that node would abandon its registry and stop answering, so no data shard could ask it afterwards.
+func listConflictingReplicas(version *registrycopy.Version, name entry.ShardName, status *api.GetStatusResponse) []string {
+	return slices.DeleteFunc(slices.Clone(status.GetStoredShards()), func(stored string) bool {
+		if name.IsRegistry() {
+			return version.HasEpoch(status.GetRegistryEpoch()) || registrycopy.IsStorageName(entry.ShardName(stored), name)
+		}
+		return stored != string(name)
+	})
 }
 
 // CheckFormerMajorities fails if the nodes of state that may be running, other than lostNames, are a majority of a

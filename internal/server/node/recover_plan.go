@@ -41,8 +41,8 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 	}
 	version := n.registry.GetVersion()
 	evidence.MissingStoreErr, evidence.DamagedCopies = n.checkPeerStores(statuses), n.listDamagedRegistryCopies(statuses)
+	evidence.RemovedNodesErr = n.checkRemovedNodes(ctx, version, hosted.GetName(), lostNodes)
 	if !hosted.GetName().IsRegistry() {
-		evidence.RemovedNodesErr = n.checkRemovedNodes(ctx, version, hosted.GetName(), lostNodes)
 		position, hasLeader := n.findRegistryLeader(statuses)
 		evidence.MayLackRegistryEntries, evidence.IsRegistryRefused = !hasLeader || version.Size < position, message.IsRegistryRefused
 		if evidence.RegistryEnd = (batch.Anchor{Position: version.Size, ChainHash: getRegistryID(version.State)}); evidence.MayLackRegistryEntries && version.Size > 0 {

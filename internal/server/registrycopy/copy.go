@@ -31,6 +31,8 @@ type Version struct {
 	Creations []entry.ShardName
 	// UpgradeHash is the chain hash of the last record after the genesis that raised the feature level, or zero.
 	UpgradeHash entry.Hash
+	// ReplacedNodes are the numbers of the nodes that the root keys have removed, as `restore --topology` does.
+	ReplacedNodes []uint16
 	// pastNodes maps the number of each node that an earlier version listed to its last entry.
 	pastNodes map[uint16]entry.Node
 	// Size is the number of records in the copy, and Note their majority-signed head. Until the
@@ -288,7 +290,7 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 		return nil, err
 	}
 	version := &Version{
-		State: state.GetRegistry(), Creations: slices.Clone(previous.Creations), UpgradeHash: previous.UpgradeHash,
+		State: state.GetRegistry(), Creations: slices.Clone(previous.Creations), UpgradeHash: previous.UpgradeHash, ReplacedNodes: slices.Clone(previous.ReplacedNodes),
 		Size: head.Size, Note: note, Replaced: make(chan struct{}), pastNodes: map[uint16]entry.Node{},
 	}
 	for _, node := range append(previous.ListRemovedNodes(), previous.ListNodes()...) {
@@ -297,21 +299,25 @@ func (c *Copy) verifyExtension(ctx context.Context, note []byte, openSource sour
 	for _, verified := range batches {
 		for _, record := range verified.GetRecords() {
 			if record.Rejected == nil && record.Entry.Kind == entry.KindConfigure {
-				version.recordChanges(record.Entry.Configure.Changes, record.ChainHash)
+				version.recordChanges(record.Entry.Configure.Changes, record.ChainHash, record.Entry.Grant == entry.RootGrant)
 			}
 		}
 	}
 	return &extension{version, state, batches}, nil
 }
 
-// recordChanges updates Creations, UpgradeHash and pastNodes with the changes of the accepted record that has chainHash.
-func (v *Version) recordChanges(changes []entry.Change, chainHash entry.Hash) {
+// recordChanges updates Creations, UpgradeHash, ReplacedNodes and pastNodes with the changes of the accepted record that has chainHash.
+func (v *Version) recordChanges(changes []entry.Change, chainHash entry.Hash, isRootSigned bool) {
 	for _, change := range changes {
 		switch change := change.(type) {
 		case entry.SetFeatureLevel:
 			v.UpgradeHash = chainHash
 		case entry.PutNode:
 			v.pastNodes[change.Number] = change.Node
+		case entry.RemoveNode:
+			if isRootSigned {
+				v.ReplacedNodes = append(v.ReplacedNodes, change.Number)
+			}
 		case entry.CreateShard:
 			// The registry has accepted the genesis, so it decodes.
 			genesis, _ := entry.Decode(change.Genesis)
