@@ -85,7 +85,7 @@ func (b *Backup) acceptRegistry(ctx context.Context, u, dependent *update) error
 // state is the stored registry.
 func (b *Backup) readStoredHead(state *registry.State, name entry.ShardName) (stored *proof.Head, err error) {
 	if definition, isListed := state.GetShard(name); isListed {
-		err = b.ReadShard(name, definition.ID, func(_ *storage.ShardStore, head proof.Head) error {
+		err = b.readStoredShard(name, definition.ID, func(_ *storage.ShardStore, head proof.Head) error {
 			stored = &head
 			return nil
 		})

@@ -15,8 +15,23 @@ import (
 )
 
 // ReadShard calls read with the records of a shard, and the head at which its last
-// complete run ended. It verifies neither.
-func (b *Backup) ReadShard(name entry.ShardName, shardID entry.Hash, read func(records *storage.ShardStore, head proof.Head) error) (err error) {
+// complete run ended. It verifies neither. It first rebuilds the damaged rows, which derive from the records.
+func (b *Backup) ReadShard(name entry.ShardName, shardID entry.Hash, read func(records *storage.ShardStore, head proof.Head) error) error {
+	var isRebuilt bool
+	err := b.readStoredShard(name, shardID, func(records *storage.ShardStore, head proof.Head) (err error) {
+		if isRebuilt, err = records.RebuildDamagedRows(); isRebuilt || err != nil {
+			return err
+		}
+		return read(records, head)
+	})
+	if err != nil || !isRebuilt {
+		return err
+	}
+	return b.readStoredShard(name, shardID, read)
+}
+
+// readStoredShard is ReadShard without the rebuild, whose time grows with the history.
+func (b *Backup) readStoredShard(name entry.ShardName, shardID entry.Hash, read func(records *storage.ShardStore, head proof.Head) error) (err error) {
 	defer func() { err = b.describeDamage(err, "restore from another copy") }()
 	missing := entry.Errorf(entry.CodeNotFound, "%s has no complete backup of shard %s", b.directory, name)
 	if names, err := b.store.ListShards(); err != nil {

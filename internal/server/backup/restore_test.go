@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -79,5 +81,34 @@ func TestRestoreAcceptsOnlyWhatTheGenesisJustifies(t *testing.T) {
 				t.Fatalf("restored to position %d with the erased event as %+v", restored.GetPosition(), stub)
 			}
 		})
+	}
+}
+
+func TestRestoreRebuildsDamagedRows(t *testing.T) {
+	log, directory := logtest.NewLog(t), t.TempDir()
+	registryLog := log.Country.Registry
+	for range 20 {
+		log.Admin.AppendEvent("scan", "box", "payload")
+		log.Country.Configure(entry.SetNetworks{})
+	}
+	writeBackup(t, directory, log, log.ListRecords(1, log.GetPosition()))
+	tables := testutil.Must(filepath.Glob(filepath.Join(directory, storageDirectory, "shards", "*", "*", "*.table")))
+	if len(tables) != 2 {
+		t.Fatalf("the backup has the tables %q, expected 2", tables)
+	}
+	for _, path := range tables {
+		content := testutil.Must(os.ReadFile(path))
+		content[len(content)/2] ^= 1
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	b := testutil.Must(Open(directory, "nl", registryLog.ID, slog.Default()))
+	defer b.Close() //nolint:errcheck // The test ends.
+	store := testutil.Must(storage.Open(t.TempDir(), storage.Options{}))
+	defer store.Close() //nolint:errcheck // The test ends.
+	state, err := b.VerifyRegistry(t.Context(), "nl", registryLog.ID)
+	testutil.RequireNoError(t, err)
+	restored, err := b.RestoreShard(t.Context(), state, log.Name, testutil.Must(store.OpenShard(log.Name, log.ID)), func(int) {})
+	if err != nil || restored.GetChainHash() != log.GetChainHash(log.GetPosition()) {
+		t.Fatalf("%s does not restore to position %d: error %v", log.Name, log.GetPosition(), err)
 	}
 }

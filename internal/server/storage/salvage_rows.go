@@ -38,6 +38,36 @@ func (s *ShardStore) prepareSalvagedLog(state logState) (*logState, error) {
 	return &state, nil
 }
 
+// RebuildDamagedRows rebuilds the damaged synced rows from their frames, up to the first segment with a damaged frame among them.
+// It is for a shard that is neither written nor evicted. If it returns true, reopen the shard, whose index may have met the damage.
+func (s *ShardStore) RebuildDamagedRows() (isRebuilt bool, _ error) {
+	log, _ := s.getLogs()
+	log.fileMutex.Lock()
+	defer log.fileMutex.Unlock()
+	state := s.copyState().Log
+	for position, chainHash := state.Base, state.BaseChainHash; position < state.Position; {
+		source := log.getSegment(position + 1)
+		last := min(source.last, state.Position)
+		rows, err := log.readRows(nil, source, position+1, last)
+		if err != nil {
+			return isRebuilt, err
+		}
+		for ; len(rows) > 0 && !rows[0].isDamaged(); rows = rows[1:] {
+			position, chainHash = position+1, rows[0].chainHash
+		}
+		if position == last {
+			continue
+		}
+		s.store.options.Logger.Warn("a row is damaged; rebuilding it from its frame", "file", source.name+tableSuffix, "position", position+1)
+		intactPosition := position
+		position, chainHash, err = log.rebuildRows(&state, position, chainHash)
+		if isRebuilt = isRebuilt || position > intactPosition; err != nil || position < last {
+			return isRebuilt, err
+		}
+	}
+	return isRebuilt, nil
+}
+
 // rebuildFinalRows is rebuildRowsAfter from the last intact row, or else from the chain hash before the local segments.
 func (f *logFiles) rebuildFinalRows(state *logState) error {
 	position := state.Position

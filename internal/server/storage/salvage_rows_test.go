@@ -134,3 +134,37 @@ func TestOpenRebuildsNoLastRowThatContradictsTheState(t *testing.T) {
 		t.Fatalf("OpenShard returned %v, expected a CorruptionError", err)
 	}
 }
+
+func TestRebuildDamagedRowsRestoresEveryTable(t *testing.T) {
+	h := newHistory(t, 7).extend(220)
+	intact := buildCompactedFiles(t, h)
+	for method, damageRows := range map[string]func(rows []byte){
+		"first row":        func(rows []byte) { rows[3] ^= 4 },
+		"last row":         func(rows []byte) { rows[len(rows)-5] ^= 4 },
+		"two distant rows": func(rows []byte) { rows[2*rowBytes] ^= 4; rows[len(rows)-3*rowBytes] ^= 4 },
+		"all but the last": func(rows []byte) { clear(rows[:len(rows)-rowBytes]) },
+	} {
+		t.Run(method, func(t *testing.T) {
+			fileSystem := intact.CrashClone(vfs.CrashCloneCfg{})
+			for name, content := range readAllFiles(fileSystem, testDirectory+"/"+shardsDirectory) {
+				if strings.HasSuffix(name, tableSuffix) {
+					damageRows(content[headerBytes:])
+					writeFile(fileSystem, name, content)
+				}
+			}
+			store := openTestStore(t, newTestOptions(fileSystem))
+			for _, expected := range []bool{true, false} {
+				shard := h.openShard(t, store)
+				if isRebuilt := testutil.Must(shard.RebuildDamagedRows()); isRebuilt != expected {
+					t.Fatalf("RebuildDamagedRows returned %t, expected %t", isRebuilt, expected)
+				}
+				testutil.RequireNoError(t, shard.Close())
+			}
+			shard := h.openShard(t, store)
+			if found := testutil.Must(shard.Scrub(t.Context(), allPositions)); !found.IsEmpty() {
+				t.Fatalf("the scrub found %+v", found)
+			}
+			h.checkShard(t, shard)
+		})
+	}
+}
