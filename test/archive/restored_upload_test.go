@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -53,12 +55,33 @@ func TestRestoreUploadsNoContentThatWasErasedSinceItsBackup(t *testing.T) {
 }
 
 func TestRestoreUploadsNoContentWhoseTombstoneOnlyARunningReplicaHas(t *testing.T) {
+	checkUploadBesideRunningReplicas(t, 0)
+}
+
+func TestRestoreUploadsNoContentWhoseTombstoneOnlyMovedReplicasHave(t *testing.T) {
+	checkUploadBesideRunningReplicas(t, 2)
+}
+
+// checkUploadBesideRunningReplicas moves movedCount of the shard's three replicas after the backup, and restores another one.
+func checkUploadBesideRunningReplicas(t *testing.T, movedCount int) {
 	t.Parallel()
 	parent, backup := t.TempDir(), t.TempDir()
-	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + parent})
-	restored, running, store, storeURL := cluster.Nodes[0], cluster.Nodes[1:], filepath.Join(parent, "nl"), getStoreURL(cluster)
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 3 + movedCount, ObjectStore: "file://" + parent})
+	var replicas, others []*devcluster.Process
+	nodes := testutil.Must(cluster.Client.GetRegistry(harness.NewContext(t), "nl")).ListReplicaNodes(shard)
+	for _, process := range cluster.Nodes {
+		if slices.ContainsFunc(nodes, func(node entry.Node) bool { return node.Name == process.Name }) {
+			replicas = append(replicas, process)
+		} else {
+			others = append(others, process)
+		}
+	}
+	restored, running, store, storeURL := replicas[0], slices.Concat(replicas[1:], others), filepath.Join(parent, "nl"), getStoreURL(cluster)
 	appendSegment(t, cluster)
 	cluster.MustRun("", "backup", "nl/*", backup)
+	for i, target := range others {
+		cluster.MustRun("", "shard", "move", shard, "--from", replicas[1+i].Name, "--to", target.Name)
+	}
 	cluster.MustRun("", "erase", shard, "--key", "erased")
 	cluster.MustRun("", "compact", "nl/*")
 	wipeNodes(t, restored)

@@ -9,16 +9,11 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/backup"
-	"github.com/ridgeway-exchange/chainlog/internal/server/history"
 	"github.com/ridgeway-exchange/chainlog/internal/server/recovery"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -246,32 +241,10 @@ func (r *Restorer) setLaterTombstones(ctx context.Context, name entry.ShardName,
 		if endErr != nil {
 			return endErr
 		}
-		return recovery.ReadLaterTombstones(ctx, r.Registry, r.config.TrustedReplicaSets, end, target, func(nodes []entry.Node) []recovery.RunningReplica {
-			return r.listRunningReplicas(ctx, name, nodes)
+		return recovery.ReadLaterTombstones(ctx, r.Registry, r.config.TrustedReplicaSets, end, target, func(state *registry.State) []recovery.RunningReplica {
+			return r.listRunningReplicas(ctx, name, state)
 		}, add)
 	})
-}
-
-// listRunningReplicas returns the replicas of the named shard on those of nodes that answer.
-func (r *Restorer) listRunningReplicas(ctx context.Context, name entry.ShardName, nodes []entry.Node) []recovery.RunningReplica {
-	// A node that cannot load its certificate reaches no peer, and CheckCertificate reports that.
-	loaded, err := loadCredentials(r.config)
-	if err != nil {
-		return nil
-	}
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node entry.Node) bool { return node.Number == r.self.Number })
-	replicas := make([]recovery.RunningReplica, len(nodes))
-	var requests sync.WaitGroup
-	for i, node := range nodes {
-		target := getTarget(node)
-		service := transport.NewPeerClient(loaded.getHTTPClient(target, true), target.GetURL())
-		requests.Go(func() {
-			response, _ := transport.CallWithTimeout(ctx, registryCopyTimeout, service.FetchHead, &api.FetchHeadRequest{Shard: string(name)})
-			replicas[i] = recovery.RunningReplica{Records: history.RemotePeer{NodeName: node.Name, Shard: name, Service: service}, Head: response.GetHead()}
-		})
-	}
-	requests.Wait()
-	return slices.DeleteFunc(replicas, func(running recovery.RunningReplica) bool { return running.Head == nil })
 }
 
 // checkEmptyStore fails if the write-ahead log, or what a salvage of target has set aside, may hold records that the backup lacks.

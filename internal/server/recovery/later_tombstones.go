@@ -20,14 +20,14 @@ import (
 // RunningReplica is another node's replica of the shard that is being restored.
 type RunningReplica struct {
 	Records batch.Copy
-	// Head is the encoding of its latest signed head.
-	Head []byte
+	// Head is its latest signed head, which the caller has verified.
+	Head proof.Head
 }
 
 // ReadLaterTombstones passes to add, in order, the verified tombstones with which the history of the object store's owner continues a backup
 // that ends at end. It reads the store, and then the result of listReplicas. state is the backup's registry. It uses no record of target.
 func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets []entry.Hash, end *verifier.Verifier, target *storage.ShardStore,
-	listReplicas func([]entry.Node) []RunningReplica, add func(position uint64, _ *entry.Tombstone),
+	listReplicas func(*registry.State) []RunningReplica, add func(position uint64, _ *entry.Tombstone),
 ) error {
 	bucket, name, log := target.GetObjectStore(), end.GetShardName(), target.GetCurrentLog()
 	definition, _ := state.GetShard(state.GetName())
@@ -72,7 +72,7 @@ func ReadLaterTombstones(ctx context.Context, state *registry.State, trustedSets
 	if err := c.readTombstonesAfterGap(ctx, &stored.StoreContent, replay, tombstones); err != nil {
 		return err
 	}
-	maps.Copy(tombstones, c.readReplicaTombstones(ctx, listReplicas(state.ListReplicaNodes(name)), stored.OwnerEpoch, replay))
+	maps.Copy(tombstones, readReplicaTombstones(ctx, listReplicas(state), stored.OwnerEpoch, replay))
 	for _, position := range slices.Sorted(maps.Keys(tombstones)) {
 		add(position, tombstones[position])
 	}
@@ -98,13 +98,11 @@ func replayTombstones(ctx context.Context, source batch.PageSource, replay *veri
 
 // readReplicaTombstones returns the tombstones with which the longest signed head of replicas continues replay, which it advances.
 // It returns none of a history that precedes ownerEpoch.
-func (c *collector) readReplicaTombstones(ctx context.Context, replicas []RunningReplica, ownerEpoch *uint64, replay *verifier.Verifier) map[uint64]*entry.Tombstone {
+func readReplicaTombstones(ctx context.Context, replicas []RunningReplica, ownerEpoch *uint64, replay *verifier.Verifier) map[uint64]*entry.Tombstone {
 	copies := batch.Copies{ShardID: replay.GetShardID()}
 	for _, running := range replicas {
-		if head, err := proof.ParseHead(running.Head); err == nil && c.VerifyHead(head) == nil {
-			if copies.List = append(copies.List, running.Records); head.Size > copies.Head.Size {
-				copies.Head = head
-			}
+		if copies.List = append(copies.List, running.Records); running.Head.Size > copies.Head.Size {
+			copies.Head = running.Head
 		}
 	}
 	if copies.Head.Size <= replay.GetPosition() {

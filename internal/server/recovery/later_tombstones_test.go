@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -30,7 +31,7 @@ func TestLaterTombstonesIncludeThoseAfterALostSegment(t *testing.T) {
 	}
 	listPositions := func(end *verifier.Verifier) (positions []uint64) {
 		target := startRestoredNode(t, history, 0, objectstore.RefuseWrites(bucket)).shard
-		testutil.RequireNoError(t, ReadLaterTombstones(t.Context(), history.Country.GetRegistry(), nil, end, target, func([]entry.Node) []RunningReplica { return nil }, func(position uint64, _ *entry.Tombstone) {
+		testutil.RequireNoError(t, ReadLaterTombstones(t.Context(), history.Country.GetRegistry(), nil, end, target, func(*registry.State) []RunningReplica { return nil }, func(position uint64, _ *entry.Tombstone) {
 			positions = append(positions, position)
 		}))
 		return positions
