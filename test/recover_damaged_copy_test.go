@@ -150,6 +150,38 @@ func TestRecoverKeepsTheRecordsOfADamagedRegistryCopyAfterAMoveOfItsMajority(t *
 	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
 }
 
+func TestRefusalOnARemovedNodeNamesAnotherReplicaOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	var created *harness.Cluster
+	var removed, target *devcluster.Process
+	var added entry.Node
+	cluster, _, heads := loseAllButADamagedCopy(t, func(cluster *harness.Cluster, replicas []*devcluster.Process, survivor *devcluster.Process) {
+		created, removed, target = cluster, replicas[0], addNode(t, cluster)
+		cluster.MustRun("", "shard", "move", "nl/_registry", "--from", removed.Name, "--to", target.Name)
+		added, _ = testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).FindNodeByName(target.Name)
+		cluster.MustRun("", "node", "drain", "nl", removed.Name)
+		cluster.MustRun("", "node", "remove", "nl", removed.Name)
+		cluster.MustRun("", "shard", "create", "nl/vli", "--nodes", replicas[1].Name+","+replicas[2].Name+","+survivor.Name)
+	}, func(t *testing.T, directory string) {
+		wipeNodes(t, target)
+		created.Nodes = created.Nodes[:len(created.Nodes)-1]
+		damageCopyState(t, directory)
+	})
+	cluster.WaitForNodeRefusal(removed, "nl/_registry", filepath.Join(heads, "nl._registry.head"), "restore the backup on another replica of the registry")
+	removed.Stop()
+	harness.WaitUntil(t, "another replica resumes the registry", func() bool {
+		return cluster.Run("", "recover", "nl/_registry", "--head", heads, "--lost-node", removed.Name, "--lost-node", added.Address).ExitCode == 0
+	})
+	harness.WaitUntil(t, "the registry lists the later port", func() bool {
+		state, err := cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")
+		if err != nil {
+			return false
+		}
+		_, isListed := state.GetShard("nl/vli")
+		return isListed
+	})
+}
+
 // loseAllButAMovedRegistry moves moveCount replicas of the registry, and wipes all nodes but one target, whose state files it damages.
 // runRecovery resumes the registry there, with the position that the last call was offered.
 func loseAllButAMovedRegistry(t *testing.T, moveCount int) (_ *harness.Cluster, survivor *devcluster.Process, runRecovery func(flags ...string) harness.Result) {

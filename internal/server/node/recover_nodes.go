@@ -138,7 +138,7 @@ func (n *Node) addFormerNodes(version *registrycopy.Version, statuses nodeStatus
 		case !isAsked:
 		case !isRunning && slices.Contains(status.GetStoredShards(), string(name)):
 			return entry.Errorf(entry.CodeUnsafeChange, "node %[1]s stores a replica of %[2]s that it has not opened, and that may hold the only copy of receipts; "+
-				"check its free space and its object store and run recover again, or to discard that replica add --lost-node %[1]s", node.Name, name)
+				"check its free space and its object store and run recover again, or to discard that replica stop that node and add --lost-node %[1]s", node.Name, name)
 		case isRunning || definition.HasReplicaOn(node.Number) || status == nil && definition.HadReplicaOn(node.Number):
 			// The replica's placement may not reflect version yet.
 			request.FormerNodes = append(request.FormerNodes, node.Number)

@@ -50,6 +50,9 @@ func (c *collector) extendByDamagedCopy(ctx context.Context, base Extension, cop
 	extension := Extension{History: base.History, Source: "the damaged copy of the registry on node " + copied.NodeName, IsRegistryCopy: true, batches: slices.Clone(base.batches)}
 	for byteCount := 0; byteCount < maxDamagedCopyBytes; {
 		found, err := copied.ReadContinuation(ctx, batch.Anchor{Position: extension.Position, ChainHash: extension.ChainHash})
+		if entry.GetCode(err) == entry.CodePermissionDenied {
+			err = fmt.Errorf("%w; if a later record has removed node %s, stop that node and restore the backup on another replica of the registry, which can read that copy", err, c.NodeName)
+		}
 		if err != nil {
 			return extension, proof.MaxSize, err
 		}

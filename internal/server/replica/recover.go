@@ -95,7 +95,8 @@ func (r *Replica) startRecoveryRound() {
 
 func (r *Replica) tickRecovery() {
 	if r.recovery != nil && r.now.Monotonic >= r.recovery.deadline {
-		r.finishRecovery(entry.Errorf(entry.CodeTimeout, "live nodes [%s] did not answer within %s, or node %s is still applying records; run recover again",
+		r.finishRecovery(entry.Errorf(entry.CodeTimeout, "live nodes [%s] did not answer within %s, or node %s is still applying records; run recover again, "+
+			"or first stop a live node that cannot open its replica, even if --lost-node names it",
 			r.recovery.request.formatNodes(r.reports.listSilentNodes()...), recoveryTimeout, r.recovery.request.formatNodes(r.config.Node)), 0)
 	}
 }
