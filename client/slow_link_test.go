@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"crypto/rand"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -43,21 +45,27 @@ func TestConsumerGetsAPageThatTakesSecondsToArrive(t *testing.T) {
 	})
 }
 
-func TestConsumerProgressesOverALinkOf40Kilobits(t *testing.T) {
-	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
-		f.appendBehindSlowLink(500, 2000)
-		f.Nodes[0].LimitLink(5000)
-		consumer, _ := f.newConsumer(client.ConsumerOptions{})
-		// As `chainlog read` does, this gives up after a timeout without progress.
-		for {
-			startCount := consumer.GetProgressCount()
-			_, err := consumer.Next(withTimeout(t, 10*time.Second))
-			if err == nil || consumer.GetProgressCount() == startCount {
-				testutil.ExpectFailure(t, "is at position 0", err)
-				return
-			}
-		}
-	})
+func TestConsumerProgressesIfATLSRecordTakesLongerThanTheLagWindow(t *testing.T) {
+	for _, kilobitsPerSecond := range []int{40, 64, 128} {
+		t.Run(fmt.Sprintf("%d kbit/s", kilobitsPerSecond), func(t *testing.T) {
+			runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+				positions := f.appendBehindSlowLink(500, 2000)
+				// LimitLink delivers 8 KiB at once, so no byte would arrive within the lag window.
+				f.Nodes[0].LimitLink(math.Inf(1))
+				f.Nodes[0].LimitNewConnections(kilobitsPerSecond * 1000 / 8)
+				consumer, _ := f.newConsumer(client.ConsumerOptions{})
+				for position := uint64(0); position < positions[len(positions)-1]; {
+					// As `chainlog read` does, this fails after a timeout without progress.
+					startCount := consumer.GetProgressCount()
+					if batch, err := consumer.Next(withTimeout(t, 10*time.Second)); err == nil {
+						position = batch.Records[len(batch.Records)-1].Position
+					} else if consumer.GetProgressCount() == startCount {
+						t.Fatalf("no progress after position %d: %v", position, err)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestGetVerifierWaitsForAPageThatNeedsLongerThanTheTimeout(t *testing.T) {

@@ -38,3 +38,5 @@
 **Cost.** A read that loses a response for any reason finishes with small pages. A page that stalls while its node answers probes is abandoned after 7.1 s instead of 3 s.
 
 **Open.** No smaller page helps with one large entry (`TestLargeRecordIsSentOverALinkOf64Kilobits`). A lower minimum rate would let slow callers hold a node's budgets for longer, and was not tried. The failure at 40 kbit/s has no test.
+
+In one traced run at 40 kbit/s, `readShard` timed out after 23 s, and no probe had closed a connection. The link was full, with 119 kB sent and 58 packets dropped, so probes and retransmissions probably left the page less than 32 kbit/s. A test of that needs a shared link with loss, in real time, and would depend on the machine's load.

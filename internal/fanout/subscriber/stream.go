@@ -59,8 +59,9 @@ func (s *pageStream) readFrames(ctx context.Context, source Source, request *api
 	if s.conn, err = s.openStream(ctx, source, 2*s.getSilenceTimeout(0), request); err != nil {
 		return err
 	}
-	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout), onRead: s.recordRead}
+	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout)}
 	s.conn.Conn = s.idle
+	s.conn.ObserveReads(s.recordRead)
 	s.isConnected.Store(true)
 	s.options.Logger.Debug("connected to a source", "shard", s.options.Shard, "source", source.Name, "position", request.FromPosition-1)
 	s.goroutines.Go(func() { s.fail(s.sendModes(ctx, request.ReceivesStripes)) })
@@ -159,8 +160,6 @@ func (s *pageStream) handleRedirect(payload []byte) error {
 type idleTimeoutConn struct {
 	net.Conn
 	timeout time.Duration
-	// onRead is called by each Read that returns bytes.
-	onRead func(byteCount int)
 }
 
 // Read implements io.Reader.
@@ -171,9 +170,6 @@ func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		count, err := c.Conn.Read(buffer)
-		if count > 0 {
-			c.onRead(count)
-		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}

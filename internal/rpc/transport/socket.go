@@ -36,6 +36,8 @@ type socket struct {
 	// silenceTimeout, unless 0, renews the read deadline, last at deadlineSetAt. Only the reader uses them.
 	silenceTimeout time.Duration
 	deadlineSetAt  time.Time
+	// onRead, unless nil, is called by each Read that returns bytes. Only the reader uses it.
+	onRead func(byteCount int)
 
 	mutex sync.Mutex
 	// isBuffered is set when the connection becomes a framed stream.
@@ -70,6 +72,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if count > 0 {
 		s.hasReceived.Store(true)
 		s.caller.recordTraffic()
+		if s.onRead != nil {
+			s.onRead(count)
+		}
 	}
 	return count, err
 }
@@ -141,6 +146,10 @@ func (s *socket) sendBuffered(send func([]byte) (int, error)) (isEmpty bool, err
 // SetSilenceTimeout replaces the read deadline. A read then fails once no byte has arrived for about timeout,
 // however long its frame takes. Only the reading goroutine may call it.
 func (c *Conn) SetSilenceTimeout(timeout time.Duration) { c.socket.silenceTimeout = timeout }
+
+// ObserveReads calls onRead, in the reading goroutine, for the bytes that arrive below TLS. Read returns none of them
+// before their record of up to 16 KiB is complete, which takes 1 s at 128 kbit/s. Only the reading goroutine may call it.
+func (c *Conn) ObserveReads(onRead func(byteCount int)) { c.socket.onRead = onRead }
 
 // PollInput reports whether bytes have arrived since its last call, or wait for this process to read them.
 func (c *Conn) PollInput() bool { return c.socket.hasReceived.Swap(false) || c.HasUnreadInput() }
