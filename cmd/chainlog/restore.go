@@ -30,9 +30,8 @@ catches up by itself. Otherwise start a majority of the nodes and run 'chainlog 
 newest signed heads that you can find, which it must reach.
 
 With --from-store, an empty node gets all its replicas from the object store, up to seconds before the loss.
-It reads only the newest records, and the running node reads the others. Run it on every node. After an interruption
-it starts over. If the nodes' keys are lost too, run it once with --topology, which writes the directories of new nodes
-as 'init' does, and so needs a --directory without that country.
+It reads only the newest records, and the running node reads the others. Run it on every node. If the nodes'
+keys are lost too, run it once with --topology, which writes the directories of new nodes as 'init' does.
 For a rehearsal, add access=read-only to the URL.`,
 		Example: `  chainlog restore 'nl/*' /backup/nl --config /etc/chainlog/node.json
   chainlog recover 'nl/*' --head /backup/nl/heads --head /var/cache/chainlog/custody.heads

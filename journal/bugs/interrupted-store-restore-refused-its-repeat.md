@@ -1,14 +1,14 @@
-# A killed `restore --from-store` refused its repeat
+# A killed `restore --from-store` refuses its repeat (open)
 
 **Found by** an independent model-run test of the operator's tools.
 
-**Symptom.** The repeat failed with `already_exists`, although the help says that an interrupted restore continues.
+**Symptom.** The repeat fails with `already_exists`. Moving the data directory aside, as the message says, works.
 
-**Cause.** Only a restore that ends with an error deletes what it has written, and nothing told the storage of a killed one from a node's own.
+**Cause.** Only a restore that ends with an error deletes what it has written, and nothing tells the storage of a killed one from a node's own.
 
-**Fix.** The restore holds a lock on the file `restore-incomplete`. A repeat that finds that file unlocked, and no write-ahead log, deletes the storage and starts over.
-A node's start and a restore from a backup delete the file first. An earlier release does not, but creates the log, which the restore now creates last.
+**Undone.** 9b19398c marked the directory with a lock file, and let the repeat delete a marked storage that had no write-ahead log. A second independent model-run test made it delete the records of a node
+that had run an earlier release there and then lost its log, and the storage of a node that was running. The refusal loses nothing.
 
-**Test.** `TestRestoreFromTheStoreReplacesOnlyTheDataOfAnInterruptedOne`.
+**Test.** `TestRestoreFromTheStoreContinuesAfterAKill` is the expected failure.
 
-**Cost.** One file during the restore. `restore --topology` and `init` generate keys, and still refuse a directory that has the country. Neither promises a repeat there: the help of `restore` asks for a directory without the country, and the refusal says to choose another.
+An interrupted `init` or `restore --topology` also refuses a directory that has the country. Those generate keys, and no document promises a repeat.

@@ -234,9 +234,6 @@ func (n *Node) openFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := removeRestoreMarker(n.config); err != nil {
-		return err
-	}
 	// The storage comes first, because it locks the data directory.
 	n.env.Store, err = storage.Open(filepath.Join(n.config.DataDirectory, storageDirectory), storage.Options{
 		Logger: n.logger, MaintenanceBytesPerSecond: int(n.config.BackgroundBytesPerSecond), Admission: &n.env.Budget.Admission,

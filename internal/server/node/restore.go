@@ -85,9 +85,6 @@ func OpenRestorer(ctx context.Context, config Config, backupDirectory string, up
 			options.Objects = guardRestoreUploads(options.Objects)
 		}
 	}
-	if err == nil {
-		err = removeRestoreMarker(config)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
@@ -21,15 +20,11 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// restoreMarkerFileName exists, and is the lock of an EmptyDisk, while the storage holds only what a restore from the object store has written.
-const restoreMarkerFileName = "restore-incomplete"
-
 // EmptyDisk is the data directory of a stopped node, while a restore from the object store fills it.
 type EmptyDisk struct {
 	config  Config
 	initial *registry.State
 	store   *storage.Store
-	lock    *os.File
 	logger  *slog.Logger
 }
 
@@ -42,7 +37,7 @@ func ReadRegistryID(config Config) (country string, _ entry.Hash, _ error) {
 	return initial.GetCountry(), getRegistryID(initial), nil
 }
 
-// OpenEmptyDisk fails if the node has any data, other than that of an interrupted restore, which it deletes. Its shards read objects. Call Close.
+// OpenEmptyDisk fails if the node has any data. Its shards read objects. Call Close.
 func OpenEmptyDisk(config Config, objects objectstore.Bucket, logger *slog.Logger) (_ *EmptyDisk, err error) {
 	d := &EmptyDisk{config: config, logger: logger}
 	if d.initial, err = loadGenesis(config); err == nil {
@@ -51,50 +46,15 @@ func OpenEmptyDisk(config Config, objects objectstore.Bucket, logger *slog.Logge
 	if err != nil {
 		return nil, err
 	}
-	if err = d.checkIsEmpty(); err == nil {
-		err = fileutil.CreateDirectory(config.DataDirectory)
-	}
-	if err == nil {
-		d.lock, err = fileutil.Lock(filepath.Join(config.DataDirectory, restoreMarkerFileName))
-	}
-	if errors.Is(err, fileutil.ErrLocked) {
-		return nil, entry.Errorf(entry.CodeAlreadyExists, "another restore is filling %s", config.DataDirectory)
-	} else if err != nil {
-		return nil, err
-	}
-	// A concurrent restore may have finished before the lock.
-	if err := d.checkIsEmpty(); err != nil {
-		return nil, errors.Join(err, d.lock.Close(), removeRestoreMarker(config))
-	}
-	directory := filepath.Join(config.DataDirectory, storageDirectory)
-	if err = errors.Join(os.RemoveAll(directory), fileutil.SyncDirectory(config.DataDirectory)); err == nil {
-		d.store, err = storage.Open(directory, storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt, Objects: objects})
-	}
-	if err != nil {
-		return nil, errors.Join(err, d.lock.Close())
-	}
-	return d, nil
-}
-
-// checkIsEmpty accepts the storage of an interrupted restore, but no write-ahead log, since an earlier release may
-// have run here without removing the marker.
-func (d *EmptyDisk) checkIsEmpty() error {
-	_, markerErr := os.Stat(filepath.Join(d.config.DataDirectory, restoreMarkerFileName))
 	for _, path := range d.listCreatedPaths() {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) && (markerErr != nil || filepath.Base(path) != storageDirectory) {
-			return entry.Errorf(entry.CodeAlreadyExists, "%s may hold records that the object store lacks; start node %s to keep them, or move its data_directory aside and restore again", path, d.config.Name)
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return nil, entry.Errorf(entry.CodeAlreadyExists, "%s may hold records that the object store lacks; start node %s to keep them, or move its data_directory aside and restore again", path, config.Name)
 		}
 	}
-	return nil
-}
-
-// removeRestoreMarker must precede any use of the storage by other than an EmptyDisk.
-func removeRestoreMarker(config Config) error {
-	path := filepath.Join(config.DataDirectory, restoreMarkerFileName)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return nil
+	if err = fileutil.CreateDirectory(config.DataDirectory); err == nil {
+		d.store, err = storage.Open(filepath.Join(config.DataDirectory, storageDirectory), storage.Options{Logger: logger, MaintenanceBytesPerSecond: math.MaxInt, Objects: objects})
 	}
-	return errors.Join(os.RemoveAll(path), fileutil.SyncDirectory(config.DataDirectory))
+	return d, err
 }
 
 func (d *EmptyDisk) listCreatedPaths() []string {
@@ -128,16 +88,12 @@ func (r EmptyReplica) Fill(install func(*storage.ShardStore) (*verifier.Verifier
 // Clear undoes Fill.
 func (r EmptyReplica) Clear() error { return r.store.RemoveShard(r.definition.Name) }
 
-// RestoreRegistry gives the node its copy of the registry, and its replica if it has one. It is the last step.
+// RestoreRegistry gives the node its copy of the registry, and its replica if it has one.
 func (d *EmptyDisk) RestoreRegistry(ctx context.Context, history *batch.RegistryHistory) error {
-	if err := d.installRegistry(ctx, history); err != nil {
+	state := history.State.GetRegistry()
+	if err := createMissingLog(d.config.fillDefaults(), state, d.logger); err != nil {
 		return err
 	}
-	return createMissingLog(d.config.fillDefaults(), history.State.GetRegistry(), d.logger)
-}
-
-func (d *EmptyDisk) installRegistry(ctx context.Context, history *batch.RegistryHistory) error {
-	state := history.State.GetRegistry()
 	registryCopy, err := registrycopy.Open(d.store, d.initial, d.logger, d.config.TrustedReplicaSets...)
 	if err == nil {
 		err = registryCopy.ExtendFromHistory(ctx, history)
@@ -163,5 +119,5 @@ func (d *EmptyDisk) Close(isComplete bool) error {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
-	return errors.Join(err, d.lock.Close(), removeRestoreMarker(d.config))
+	return err
 }
