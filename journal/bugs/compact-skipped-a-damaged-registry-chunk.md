@@ -7,7 +7,8 @@
 **Cause.** For the registry, `compact` only called `StoreRecords`, which trusted the listed names.
 
 **Fix.** For the registry, that call first reads every chunk and replaces the damaged ones. `compact nl/_registry` makes it too.
+The first fix kept the call's limit of 10 s. A second independent model-run test showed that `compact` then never ended on a slow store, so only the caller bounds that read.
 
-**Test.** `TestCompactReplacesADamagedChunkOfTheRegistry`.
+**Tests.** `TestCompactReplacesADamagedChunkOfTheRegistry` and `TestCompactReadsTheRegistryFromASlowStore`.
 
 **Cost.** One replica reads the stored registry in each such `compact`.

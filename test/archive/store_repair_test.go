@@ -2,10 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -57,6 +61,29 @@ func TestCompactReplacesADamagedChunkOfTheRegistry(t *testing.T) {
 	cluster.MustRun("", "compact", "nl/*")
 	wipeNodes(t, cluster.Nodes...)
 	restoreNodesFromStore(t, cluster, cluster.Nodes...)
+}
+
+func TestCompactReadsTheRegistryFromASlowStore(t *testing.T) {
+	const chunkCount, readDelay = 6, 2 * time.Second
+	var isSlow atomic.Bool
+	var delayedCount atomic.Int64
+	store := startInterceptedS3Proxy(t, func(_ http.ResponseWriter, request *http.Request) bool {
+		if isSlow.Load() && request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/tails/nl._registry") {
+			delayedCount.Add(1)
+			time.Sleep(readDelay)
+		}
+		return false
+	})
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ObjectStore: store})
+	for index := range chunkCount {
+		cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8", fmt.Sprintf("10.%d.0.0/16", index))
+		waitUntilArchived(t, cluster, "nl/_registry")
+	}
+	isSlow.Store(true)
+	cluster.MustRun("", "compact", "nl/*")
+	if count := delayedCount.Load(); count < chunkCount {
+		t.Fatalf("the node has read %d chunks of the registry, expected at least %d", count, chunkCount)
+	}
 }
 
 func TestIdleShardsReplaceTheChunksThatAnEarlierCopyOfTheStoreLacks(t *testing.T) {

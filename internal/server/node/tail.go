@@ -120,13 +120,15 @@ func (s *adminService) StoreRecords(ctx context.Context, request *connect.Reques
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxArchiveAge)
-	defer cancel()
-	storeThrough := hosted.tail.StoreThrough
 	if hosted.GetName().IsRegistry() {
-		storeThrough = hosted.tail.RepairThrough // Compact reads the tail of every other shard.
+		// Compact reads the tail of every other shard. As there, only the caller bounds the time, which grows with the tail.
+		err = hosted.tail.RepairThrough(ctx, request.Msg.MinPosition)
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, maxArchiveAge)
+		defer cancel()
+		err = hosted.tail.StoreThrough(ctx, request.Msg.MinPosition)
 	}
-	switch err := storeThrough(ctx, request.Msg.MinPosition); {
+	switch {
 	case errors.Is(err, objectstore.ErrNotOwner):
 		response.Problem = &api.Problem{Code: "store_not_owned", Message: err.Error()}
 	case err != nil:
