@@ -96,7 +96,14 @@ func TestErasedMarkersLeaveEveryCopyAndNoRestoreRevivesThem(t *testing.T) {
 	cluster.MustRun(formatMarkerEvent("sealed")+"\n"+formatMarkerEvent("kept"), "append", shard, "--outbox-directory", getPath("outbox"))
 	cluster.MustRun(strings.Repeat(`{"key":"filler","type":"scanned"}`+"\n", segmentRecordCount), "append", shard)
 	appendThroughProxy(t, cluster, getPath("proxy"), formatMarkerEvent("tail"))
-	walMarkers := findMarkers(t, filepath.Join(process.DataDirectory, "wal"))
+	// The node's first wipe, 10 s after its start, can come between an append and the search.
+	harness.WaitUntil(t, "the search finds a marker in the write-ahead log", func() bool {
+		isFound := findMarkers(t, filepath.Join(process.DataDirectory, "wal"))["MARKER-tail-payload"]
+		if !isFound {
+			cluster.MustRun(formatMarkerEvent("tail"), "append", shard)
+		}
+		return isFound
+	})
 	cluster.MustRun("", "checkpoint", shard, "--wait-attested")
 	cluster.MustRun("", "compact", "nl/*")
 	cluster.MustRun("", "backup", "nl/*", getPath("backup"))
@@ -106,9 +113,6 @@ func TestErasedMarkersLeaveEveryCopyAndNoRestoreRevivesThem(t *testing.T) {
 	cluster.Views[0].Command = append(cluster.Views[0].Command, "--shared-memory-directory", getPath("shared-memory"))
 	cluster.MustStart(cluster.Views[0])
 
-	if !walMarkers["MARKER-tail-payload"] {
-		t.Fatal("the search finds no marker in the write-ahead log")
-	}
 	for pattern, marker := range map[string]string{
 		filepath.Join(process.DataDirectory, "storage"): "MARKER-sealed-payload", filepath.Join(process.DataDirectory, "snapshots"): "MARKER-tail-key",
 		getPath("first/nl/shards"): "MARKER-sealed-payload", getPath("first/nl/tails"): "MARKER-tail-payload",
