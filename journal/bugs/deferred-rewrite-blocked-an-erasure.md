@@ -6,8 +6,9 @@
 
 **Cause.** The rewrite waited for twice its size in free space. That suits a lagging replica, whose rewrite shrinks with each sync, but uncommitted entries never shrink. No write stalled, so the node did not release its ballast either.
 
-**Fix.** A rewrite needs its size, that of its committed entries again, the other shards' part of the log, and 4 MiB. On a full disk, a deferred one releases the ballast for erasures.
+**Fix.** A rewrite needs its size, that of its committed entries again, the other shards' part of the log, and 4 MiB. On a full disk, a deferred one releases the ballast for erasures, if it then fits.
 The first fix omitted the other shards. A second independent model-run test showed that two rewrites then passed the check together, filled the disk, and stopped a revocation.
+A third showed that the ballast was released for a rewrite that still did not fit, so that another process took its space (`TestBallastIsReleasedOnlyForARewriteThatThenFits`).
 
 **Tests.** `TestWipeOfTheLogUsesTheBallastForUncommittedEntries` and `TestRewritesThatFitTheDiskOnlySinglyDoNotStallTheLog`. Both finders' scripts pass on real processes.
 

@@ -59,7 +59,8 @@ func (n *Node) releaseBallast(context.Context) error {
 func (n *Node) checkSpace() {
 	writeErr := n.env.Store.GetWriteMonitor().CheckSpace()
 	err, level := cmp.Or(n.env.Log.CheckSpace(), writeErr), replica.SpaceAvailable
-	if freeBytes, statErr := fileutil.GetFreeBytes(n.config.DataDirectory); statErr == nil {
+	freeBytes, statErr := fileutil.GetFreeBytes(n.config.DataDirectory)
+	if statErr == nil {
 		// An entry that is only in the write-ahead log will take its size again in a segment.
 		unstoredBytes := n.env.Log.CountNeededBytes()
 		if reserveBytes := cmp.Or(n.config.ReserveBytes, wal.DefaultReserveBytes); err == nil && freeBytes-unstoredBytes < reserveBytes {
@@ -75,7 +76,9 @@ func (n *Node) checkSpace() {
 	}
 	n.env.Monitor.SetSpace(level)
 	n.health.recordProblem(n.logger, problemDiskFull, err)
-	isLogWaiting := n.env.TakeDeferredRewrite() || n.env.Log.GetStatus().StallDuration > diskCheckInterval
+	// If the rewrite would still not fit, another user of the disk could take the space that revocations need.
+	rewriteBytes := n.env.TakeDeferredRewriteBytes()
+	isLogWaiting := rewriteBytes > 0 && rewriteBytes <= freeBytes+ballastBytes || n.env.Log.GetStatus().StallDuration > diskCheckInterval
 	if writeErr != nil || err != nil && isLogWaiting {
 		if err := n.removeBallast(authorityBallastName); err != nil {
 			n.logger.Warn("a ballast file was not deleted", "error", err)

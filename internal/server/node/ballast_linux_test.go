@@ -4,9 +4,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
@@ -27,6 +31,39 @@ func TestRevocationAndErasureCompleteWithZeroBytesFree(t *testing.T) {
 	testutil.FillDisk(t, disk)
 	c.nodes[0].waitForPage(t, "/readyz", http.StatusServiceUnavailable, problemDiskFull)
 	c.revokeAndErase(reader)
+}
+
+func TestBallastIsReleasedOnlyForARewriteThatThenFits(t *testing.T) {
+	testutil.SkipIfShort(t)
+	disk := testutil.MountSmallDisk(t, 2*diskBytes)
+	if disk == "" {
+		return
+	}
+	c := startCluster(t, 1, func(config *Config) { config.DataDirectory = filepath.Join(disk, "data") })
+	c.stopNodes(c.nodes...)
+	c.nodes[0].config.ReserveBytes = 4 * diskBytes
+	c.startNodes(c.nodes...)
+	node := c.nodes[0].running
+	c.nodes[0].waitForStatus(t, "leads", func(status *api.ShardStatus) bool { return status.GetState() == "leader" })
+	testutil.RequireNoError(t, node.env.Log.Erase(t.Context())) // It returns once the writes of the start are durable.
+	deferredBytes := (*atomic.Int64)(reflect.ValueOf(&node.env).Elem().FieldByName("deferredRewriteBytes").Addr().UnsafePointer())
+	isBallastKept := func(missingBytes int64) bool {
+		testutil.RequireNoError(t, node.createBallast())
+		deferredBytes.Store(requireValue(fileutil.GetFreeBytes(disk))(t) + missingBytes)
+		node.checkSpace()
+		_, err := os.Stat(filepath.Join(node.config.DataDirectory, authorityBallastName))
+		return err == nil
+	}
+	// A write that waits for the disk releases the ballast too.
+	attemptCount := 0
+	testutil.WaitUntil(t, "a check keeps the ballast from a rewrite that cannot fit", func() bool {
+		isKept := isBallastKept(2 * ballastBytes)
+		if attemptCount++; !isKept && attemptCount > 20 {
+			t.Fatal("the node releases the ballast for a rewrite that cannot fit")
+		}
+		return isKept
+	})
+	testutil.WaitUntil(t, "a check releases the ballast for a rewrite that then fits", func() bool { return !isBallastKept(ballastBytes / 2) })
 }
 
 func TestNodeStartsAndServesOnACompletelyFullDisk(t *testing.T) {

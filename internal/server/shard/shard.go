@@ -107,8 +107,8 @@ type Environment struct {
 	// Fail stops the node, after an error that leaves the state of its disk unknown.
 	Fail func(error)
 
-	followerSpace     spaceBudget
-	isRewriteDeferred atomic.Bool
+	followerSpace        spaceBudget
+	deferredRewriteBytes atomic.Int64
 }
 
 // Runner is a running replica. Its methods are safe for concurrent use.

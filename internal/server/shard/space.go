@@ -178,7 +178,7 @@ func (s *Runner) rewriteIfItFits() {
 		s.replica.Rewrite()
 		return
 	}
-	s.env.isRewriteDeferred.Store(true)
+	s.env.deferredRewriteBytes.Store(requiredBytes)
 	if s.syncs.rewriteRetry == nil {
 		s.syncs.rewriteRetry = time.AfterFunc(spacePollInterval, func() { s.syncs.requestRelease(true) })
 	} else {
@@ -186,5 +186,5 @@ func (s *Runner) rewriteIfItFits() {
 	}
 }
 
-// TakeDeferredRewrite reports whether a replica has found no space to rewrite its Raft log since the last call.
-func (e *Environment) TakeDeferredRewrite() bool { return e.isRewriteDeferred.Swap(false) }
+// TakeDeferredRewriteBytes returns the free space that the latest deferred rewrite of a Raft log needs, or 0 if there was none since the last call.
+func (e *Environment) TakeDeferredRewriteBytes() int64 { return e.deferredRewriteBytes.Swap(0) }
