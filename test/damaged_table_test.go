@@ -108,6 +108,24 @@ func TestDamagedStateFilesLoseNoReceiptOfTheWriteAheadLog(t *testing.T) {
 	cluster.MustRun("", "audit", "nl/rtm")
 }
 
+func TestInterruptedSalvageLosesNoReceiptOfTheWriteAheadLog(t *testing.T) {
+	t.Parallel()
+	cluster, receipts, _ := killBeforeStoreSync(t)
+	process := cluster.Nodes[0]
+	damageStateFiles(t, process)
+	// A directory makes the read of the file fail, which ends the start after its salvage.
+	path := filepath.Join(process.DataDirectory, "storage", "shards", "nl.rtm", "apply-point")
+	testutil.RequireNoError(t, errors.Join(os.Rename(path, path+".saved"), os.Mkdir(path, 0o700)))
+	if err := process.Start(harness.NewContext(t)); err == nil || !strings.Contains(err.Error(), "link the salvaged records") {
+		t.Fatalf("a start that cannot read %s returned %v, expected an exit", path, err)
+	}
+	testutil.RequireNoError(t, errors.Join(os.Remove(path), os.Rename(path+".saved", path)))
+	cluster.MustStart(process)
+	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "--accept-loss-after", "nl/rtm"))
+	requireReceiptsInLog(t, cluster, append(receipts, appendForReceipts(t, cluster, 1)...))
+	cluster.MustRun("", "audit", "nl/rtm")
+}
+
 func TestWriteAheadLogReplacesTheUnsyncedRecordsOfDamagedStateFiles(t *testing.T) {
 	t.Parallel()
 	const headerBytes, rowBytes = 57, 40

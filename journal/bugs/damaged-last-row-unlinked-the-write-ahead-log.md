@@ -17,7 +17,7 @@ The start then continues from that point if all of these hold, and otherwise res
 
 - The salvaged records verify, and have the point's chain hash at its position.
 - The write-ahead log is complete, is of the point's generation, and continues the entry with the point's term and index. An outdated copy therefore links nothing that it did not precede.
-- The log's last proposal is no older than the last salvaged record. The records after the point are deleted and applied again, as in any start, so a shorter log must not replace them.
+- The log's proposals have, in order, [the entry of each salvaged record](link-to-a-short-write-ahead-log-deleted-records.md) after the point. Those records are deleted and applied again, as in any start, so a shorter log must not replace them.
 
 No format version changed. Earlier releases ignore the file, and the first start writes it for their data.
 The original script, with both state files of three nodes damaged, now loses 0 of 100 receipts and needs no recovery. With two emptied peers it loses none either, nor with 12,000 receipts and thousands of unsynced records.
@@ -29,6 +29,7 @@ The original script, with both state files of three nodes damaged, now loses 0 o
 
 - `apply-point` is lost with both state files (`TestDamagedStateFilesAndApplyPointCopyLoseNoReceiptOfTheWriteAheadLog`, an expected failure). A full disk also deletes it until the next sync.
 - The salvaged records after the last checkpoint are damaged too, so that only a later repair verifies them.
+- The last unsynced record is derived, and the timestamps have stood still since (`TestLinkedPointAcceptsALastCheckpointWhileTimestampsAreConstant`, an expected failure).
 - The write-ahead log has a gap, the replica was rejoining, or it had not synced since a recovery.
 
 These designs were considered, and not built:

@@ -53,6 +53,15 @@ func (g *Group) copyReplayedRecords(done func(error)) {
 	g.isReleaseRequested, g.idleCheckCount = false, 0
 }
 
+// ReturnRecords undoes the OpenGroup that returned records, so that the next one returns them too.
+// The owner must not have appended or released any record.
+func (g *Group) ReturnRecords(records [][]byte) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The owner may have received a release request.
+	g.replayed, g.requestRelease, g.isReleaseRequested = records, nil, len(records) > 0
+}
+
 // ListUnopenedGroups returns the numbers of the groups that have records and no owner.
 func (l *Log) ListUnopenedGroups() (numbers []uint64) {
 	for _, group := range l.listGroups() {

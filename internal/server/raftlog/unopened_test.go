@@ -51,6 +51,20 @@ func TestEraseKeepsTheRecordsOfAnUnopenedGroup(t *testing.T) {
 	d.expectRecords("restated")
 }
 
+func TestReturnedRecordsSurviveAnEraseAndReachTheNextOwner(t *testing.T) {
+	d := newDisk(t)
+	d.appendRecord("first")
+	d.useLog(func(log *Log) {
+		group, records := log.OpenGroup(1, func(bool) {})
+		group.ReturnRecords(records)
+		d.requireNoError(log.Erase(d.newContext(time.Minute)))
+		if _, records = log.OpenGroup(1, func(bool) {}); len(records) != 1 || string(records[0]) != "first" {
+			t.Fatalf("the second OpenGroup returned %q, expected the record \"first\"", records)
+		}
+	})
+	d.expectRecords("first")
+}
+
 func TestCopyOfAnUnopenedGroupReplacesItsRecordsAndKeepsItsLoss(t *testing.T) {
 	d := newDisk(t)
 	d.appendRecord("first")

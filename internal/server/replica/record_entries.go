@@ -82,8 +82,12 @@ func (p ProposedEntry) DeriveData(state *verifier.Verifier) []byte {
 }
 
 // ListProposedEntries returns, in order, all that the proposals of walRecords can append, including the fallbacks of conditional entries.
-func ListProposedEntries(walRecords [][]byte) (proposed []ProposedEntry) {
-	for proposal := range listRecordProposals(walRecords) {
+func ListProposedEntries(walRecords [][]byte) []ProposedEntry {
+	return decodeProposedEntries(listRecordProposals(walRecords))
+}
+
+func decodeProposedEntries(proposals iter.Seq[[]byte]) (proposed []ProposedEntry) {
+	for proposal := range proposals {
 		d := newDecoder(proposal)
 		derived, timestamp, count := d.readProposalHeader()
 		if derived.epoch != nil {

@@ -3,7 +3,10 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"syscall"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -39,21 +42,26 @@ func (s *Runner) restoreApplier() (point applyPoint, err error) {
 	return point, err
 }
 
-// restoreSalvagedRecords makes the salvaged records those of a restored replica, which its peers and
-// a recovery count as a copy. They stay set aside if one after their last checkpoint is damaged.
-// If walRecords continue them, the replica keeps its Raft log instead.
-func (s *Runner) restoreSalvagedRecords(walRecords [][]byte) (applyPoint, error) {
-	state, err := s.store.VerifySalvagedRecords(s.ctx)
-	if err != nil {
-		s.logger.Warn("the salvaged records do not verify, and stay set aside until a peer repairs them or a recovery verifies them", "error", err)
+// restoreSalvagedRecords continues from the copy of the apply point if walRecords link to the salvaged records. Otherwise,
+// if isSalvaged, it makes them those of a restored replica, which its peers and a recovery count as a copy.
+// They stay set aside if one after their last checkpoint is damaged.
+func (s *Runner) restoreSalvagedRecords(walRecords [][]byte, isSalvaged bool) (applyPoint, error) {
+	state, applierState, err := s.linkSalvagedRecords(walRecords)
+	switch {
+	case err == nil:
+		s.logger.Info("the write-ahead log continues the salvaged records", "position", state.GetPosition())
+	case isIOFailure(err):
+		// A replica that starts without the link abandons its Raft log.
+		return applyPoint{}, fmt.Errorf("%w: link the salvaged records to the write-ahead log: %w; if that persists, delete the shard's file apply-point to start without that log", ErrStoreNotOpen, err)
+	case !isSalvaged:
 		return s.restoreApplier()
-	}
-	applierState := replica.EncodeRestoredState(state)
-	if linked, linkedApplierState, err := s.linkSalvagedRecords(state, walRecords); err == nil {
-		s.logger.Info("the write-ahead log continues the salvaged records", "position", linked.GetPosition())
-		state, applierState = linked, linkedApplierState
-	} else {
+	default:
 		s.logger.Info("the salvaged records are restored without the write-ahead log", "reason", err)
+		if state, err = s.store.VerifySalvagedRecords(s.ctx); err != nil {
+			s.logger.Warn("the salvaged records do not verify, and stay set aside until a peer repairs them or a recovery verifies them", "error", err)
+			return s.restoreApplier()
+		}
+		applierState = replica.EncodeRestoredState(state)
 	}
 	// Without an apply point in the same write, a crash would leave what a later restore may discard as its own.
 	if err := s.store.StartAt(getStart(state), encodeUnconfirmedPoint(applierState)); err != nil {
@@ -62,23 +70,43 @@ func (s *Runner) restoreSalvagedRecords(walRecords [][]byte) (applyPoint, error)
 	return s.restoreApplier()
 }
 
+// isIOFailure reports whether err is a failed access to stored data, which may be intact.
+func isIOFailure(err error) bool {
+	_, hasErrno := errors.AsType[syscall.Errno](err)
+	return (hasErrno || errors.Is(err, storage.ErrObjectStore)) && !errors.Is(err, fs.ErrNotExist) && !storage.IsCorruption(err)
+}
+
 // linkSalvagedRecords returns the verifier and the applier state at the copy of the apply point, if the salvaged records
-// have its chain hash and walRecords its Raft entry. As in any start, the records after it are applied again, so
-// walRecords must reach the timestamp of end, which has verified all of them.
-func (s *Runner) linkSalvagedRecords(end *verifier.Verifier, walRecords [][]byte) (_ *verifier.Verifier, applierState []byte, _ error) {
+// verify and have its chain hash, and walRecords have its Raft entry. As in any start, the records after it are applied
+// again, so walRecords must have all of them.
+func (s *Runner) linkSalvagedRecords(walRecords [][]byte) (_ *verifier.Verifier, applierState []byte, _ error) {
+	if len(walRecords) == 0 {
+		return nil, nil, errors.New("the write-ahead log has no record of the shard")
+	}
 	data, err := s.store.ReadApplyPointCopy()
 	if err != nil {
 		return nil, nil, err
 	}
-	point, err := replica.DecodePointCopy(data, walRecords, end.GetTimestamp())
+	linked, err := replica.DecodePointCopy(data, walRecords, s.log.HasLostWrites())
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := s.store.VerifySalvagedRecordsThrough(s.ctx, point.Position)
+	end, err := s.store.VerifySalvagedRecords(s.ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	applierState, err = replica.EncodeStateAt(point, state)
+	state, err := s.store.VerifySalvagedRecordsThrough(s.ctx, linked.Point.Position)
+	if err != nil {
+		return nil, nil, err
+	}
+	frames := s.store.GetSalvagedLog().NewFrameReader()
+	if err := linked.CheckRecords(state.GetTimestamp(), end.GetPosition(), func(position uint64) (entry.Record, error) {
+		frame, err := frames.ReadFrame(position)
+		return frame.Record, err
+	}); err != nil {
+		return nil, nil, err
+	}
+	applierState, err = replica.EncodeStateAt(linked.Point, state)
 	return state, applierState, err
 }
 

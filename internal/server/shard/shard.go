@@ -212,7 +212,7 @@ func ComputeGroup(shardID entry.Hash) uint64 { return binary.BigEndian.Uint64(sh
 
 // Open restores a replica from disk. isNew tells whether the node's log predates the shard, which
 // allows the replica to found it. Call Start, and then Stop.
-func Open(env *Environment, definition registry.ShardDefinition, placement replica.Placement, isNew func(hasRecords bool) bool) (*Runner, error) {
+func Open(env *Environment, definition registry.ShardDefinition, placement replica.Placement, isNew func(hasRecords bool) bool) (_ *Runner, err error) {
 	s := &Runner{
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:         env.Logger.With("shard", definition.Name),
@@ -242,6 +242,11 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	}
 	rand.Read(config.Seed[:])
 	s.log, config.Records = env.Log.OpenGroup(s.group, s.syncs.requestRelease)
+	defer func() {
+		if err != nil {
+			s.log.ReturnRecords(config.Records) // Open may be repeated.
+		}
+	}()
 	config.HasLostWrites = s.log.HasLostWrites()
 	// By its timestamps alone, the proposer cannot tell an idle shard from a new one.
 	if !s.name.IsRegistry() && s.store.GetPosition() == 0 && len(config.Records) == 0 {
@@ -249,9 +254,10 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	}
 	s.repairFromLog(config.Records)
 	s.replica, err = replica.New(config)
-	// A write-ahead log that reaches back to the genesis refills the store by itself.
-	if err == nil && isSalvaged && s.replica.GetStatus().State == replica.StateStale {
-		if point, err = s.restoreSalvagedRecords(config.Records); err == nil {
+	// An earlier Open may have ended after its salvage. A write-ahead log that reaches back to the genesis refills the store by itself.
+	hasOnlySalvagedRecords := s.store.GetPosition() == 0 && s.store.GetSalvagedLog() != nil
+	if err == nil && (isSalvaged || hasOnlySalvagedRecords) && s.replica.GetStatus().State == replica.StateStale {
+		if point, err = s.restoreSalvagedRecords(config.Records, isSalvaged); err == nil {
 			config.Point = s.applier.GetPoint()
 			s.replica, err = replica.New(config)
 		}
