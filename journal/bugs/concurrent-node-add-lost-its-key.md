@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Open.** A second command that starts after the first has written its key takes that for an interrupted attempt's. With the same name and another address, both register the same node, and the later entry changes its address.
+**A second case.** A command that started after the first had written its key took that for an interrupted attempt's. With the same name and another address, both registered the same node, and the later entry changed its address.
 On real processes both exited with 0, and in 3 of 5 runs with the first one paused, `node.json` had one address and the registry the other. With different names, the certificate's name refused one of them.
-No fix was tried; a lock on the directory from before the registry is read would exclude it. `TestConcurrentAddNodeRegistersTheConfiguredAddress` is the expected failure.
+`AddNode` now holds a lock on the key's file: on an existing one from before it reads the registry. `TestConcurrentAddNodeRegistersTheConfiguredAddress` tests that.

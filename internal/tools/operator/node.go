@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 )
@@ -18,6 +20,21 @@ import (
 func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *provision.CA, directory string) (entry.Node, error) {
 	if err := spec.Validate(); err != nil {
 		return entry.Node{}, err
+	}
+	files := provision.NodeFiles{Spec: spec, Signer: entry.GenerateSigner(), CA: ca}
+	keyPath := filepath.Join(directory, provision.NodeKeyFileName)
+	_, err := os.Stat(keyPath)
+	hasKey := err == nil
+	if hasKey {
+		// The lock precedes the read of the registry, which then has the entry of any concurrent call with this key.
+		lock, err := lockNodeKey(keyPath)
+		if err != nil {
+			return entry.Node{}, err
+		}
+		defer lock.Close()
+		if files.Signer, err = client.LoadKey(keyPath); err != nil {
+			return entry.Node{}, err
+		}
 	}
 	state, err := o.Client.GetConfirmedRegistry(ctx, o.Country)
 	if err != nil {
@@ -30,13 +47,7 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 		return entry.Node{}, err
 	}
 	registryShard, _ := state.GetShard(state.GetName())
-	files := provision.NodeFiles{Spec: spec, Signer: entry.GenerateSigner(), CA: ca, RegistryGenesis: registryShard.Genesis}
-	keyPath := filepath.Join(directory, provision.NodeKeyFileName)
-	if _, err := os.Stat(keyPath); err == nil {
-		if files.Signer, err = client.LoadKey(keyPath); err != nil {
-			return entry.Node{}, err
-		}
-	}
+	files.RegistryGenesis = registryShard.Genesis
 	for _, other := range state.ListNodes() {
 		if other == files.Describe(other.Number) {
 			return other, nil
@@ -54,7 +65,17 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 		if err := os.Remove(keyPath); err != nil {
 			return entry.Node{}, err
 		}
-		files.Signer = entry.GenerateSigner()
+		files.Signer, hasKey = entry.GenerateSigner(), false
+	}
+	if !hasKey {
+		if err := files.WriteKey(directory); err != nil {
+			return entry.Node{}, err
+		}
+		lock, err := lockNodeKey(keyPath)
+		if err != nil {
+			return entry.Node{}, err
+		}
+		defer lock.Close()
 	}
 	files.ConfigureNode = o.fetchStoreSettings(ctx, state).configureNode
 	if err := files.Write(directory); err != nil {
@@ -62,6 +83,15 @@ func (o *Operator) AddNode(ctx context.Context, spec provision.NodeSpec, ca *pro
 	}
 	node := files.Describe(state.GetNextNodeNumber())
 	return node, o.registerNode(ctx, node)
+}
+
+// lockNodeKey excludes other calls of AddNode from the key's directory.
+func lockNodeKey(path string) (*os.File, error) {
+	lock, err := fileutil.Lock(path)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return nil, entry.Errorf(entry.CodeAlreadyExists, "another command is adding the node of %s", path)
+	}
+	return lock, err
 }
 
 // DrainNode marks a node as draining and moves each of its replicas to the node named successor,

@@ -3,7 +3,6 @@ package operator
 import (
 	"bytes"
 	"crypto/tls"
-	"fmt"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -39,9 +38,8 @@ func TestConcurrentAddNodeRegistersTheConfiguredAddress(t *testing.T) {
 	}})
 	testutil.RequireNoError(t, addNode(firstAddress))
 	registered, _ := cluster.Country.GetRegistry().FindNodeByName("nl-2")
-	var err error
 	if config := testutil.Must(node.LoadConfig(filepath.Join(directory, provision.NodeConfigFileName))); config.ListenAddress != registered.Address {
-		err = fmt.Errorf("listen_address is %s, but the registry has %s; the second call has succeeded: %t", config.ListenAddress, registered.Address, addSecond() == nil)
+		t.Fatalf("listen_address is %s, but the registry has %s", config.ListenAddress, registered.Address)
 	}
-	testutil.ExpectFailure(t, "but the registry has "+firstAddress+"; the second call has succeeded: true", err)
+	testutil.RequireCode(t, addSecond(), entry.CodeAlreadyExists)
 }

@@ -40,19 +40,25 @@ func (files NodeFiles) Describe(number uint16) entry.Node {
 	}
 }
 
-// Write fills directory. It changes nothing if that holds a key other than Signer's. The configuration is written last.
-func (files NodeFiles) Write(directory string) error {
+// WriteKey creates directory with the node's key. It fails if directory has another key.
+func (files NodeFiles) WriteKey(directory string) error {
 	if err := fileutil.CreateDirectory(directory); err != nil {
 		return err
 	}
 	if keyPath := filepath.Join(directory, NodeKeyFileName); isMissing(keyPath) {
-		if err := client.SaveKey(keyPath, files.Signer); err != nil {
-			return err
-		}
+		return client.SaveKey(keyPath, files.Signer)
 	} else if saved, err := client.LoadKey(keyPath); err != nil {
 		return err
 	} else if saved.GetPublicKey() != files.Signer.GetPublicKey() {
 		return entry.Errorf(entry.CodeAlreadyExists, "%s holds another key, so a concurrent command has written %s", keyPath, directory)
+	}
+	return nil
+}
+
+// Write fills directory. It changes nothing if that holds a key other than Signer's. The configuration is written last.
+func (files NodeFiles) Write(directory string) error {
+	if err := files.WriteKey(directory); err != nil {
+		return err
 	}
 	if _, err := files.CA.IssueCertificate(filepath.Join(directory, NodeCertificateFileName), files.Describe(0), DefaultCertificateLifetime); err != nil {
 		return err
