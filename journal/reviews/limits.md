@@ -39,6 +39,9 @@ None has been tested.
 | Issue | Design |
 |---|---|
 | A hold that is opened in another shard during `erase` | Lock the key in the covered shards, or keep the link's hashes until a second check has passed. |
+| The same, from a later review | Save an intent, read the other shard, and then commit or cancel. The other shard never waits. |
+| A replica of a shard that a restored registry lacks | A tombstone that names that shard's ID. |
+| A store that was replaced under an earlier release | `compact` fails until the operator has declared the former stores. |
 | A busy container, and a packing under only its child's key | A tombstone target for a whole key up to a position. |
 | A copy from c66c6c6 that equals its correction | Read the first payload at query time, for an ambiguous row only. |
 | A signer's rotation in another shard | Verify it from that shard's majority, and refuse the key at admission. |
