@@ -120,6 +120,7 @@ func serveAtPosition[Response any](ctx context.Context, h handler, query *api.Vi
 	result := connect.NewResponse(response)
 	result.Header().Set(cursorHeader, cursor.String())
 	result.Header().Set(epochHeader, strconv.FormatUint(epochNumber, 10))
+	result.Header().Set(versionHeader, strconv.Itoa(custody.Version))
 	return result, nil
 }
 

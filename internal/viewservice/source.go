@@ -64,7 +64,7 @@ func (s Source) ReadRows(ctx context.Context, query *custody.Query, keys []strin
 func (s Source) ListIndexedKeys(ctx context.Context, query *custody.Query, afterPosition uint64) (custody.IndexedKeys, error) {
 	// A hedged call can outlast CallViews, so it must not read query.
 	latestPosition := query.LatestPosition
-	response, err := CallViews(ctx, s.Client, s.addAddresses(*query), func(ctx context.Context, service apiconnect.ViewServiceClient, viewQuery *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
+	response, err := CallViews(ctx, s.Client, s.addAddresses(*query), requireVersion(func(ctx context.Context, service apiconnect.ViewServiceClient, viewQuery *api.ViewQuery) (*connect.Response[api.ListIndexedKeysResponse], error) {
 		// The request's min_position bounds the listed rows, so a separate one waits for the later position.
 		if latestPosition > viewQuery.MinPosition {
 			latestQuery := &api.ViewQuery{Shard: viewQuery.Shard, MinPosition: latestPosition, WaitMs: viewQuery.WaitMs}
@@ -73,7 +73,7 @@ func (s Source) ListIndexedKeys(ctx context.Context, query *custody.Query, after
 			}
 		}
 		return service.ListIndexedKeys(ctx, connect.NewRequest(&api.ListIndexedKeysRequest{Query: viewQuery, AfterPosition: afterPosition}))
-	})
+	}))
 	if err != nil {
 		return custody.IndexedKeys{}, err
 	}
@@ -97,11 +97,11 @@ func (s Source) ListExpiredCandidates(ctx context.Context, minPositions view.Pos
 		otherQueries = append(otherQueries, &api.ViewQuery{Shard: string(shard), MinPosition: minPositions[shard]})
 	}
 	for query.otherShards = shards[1:]; len(query.Addresses) != 0; {
-		response, err := CallViews(ctx, s.Client, query, func(ctx context.Context, service apiconnect.ViewServiceClient, first *api.ViewQuery) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
+		response, err := CallViews(ctx, s.Client, query, requireVersion(func(ctx context.Context, service apiconnect.ViewServiceClient, first *api.ViewQuery) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
 			return service.ListExpiredCandidates(ctx, connect.NewRequest(&api.ListExpiredCandidatesRequest{Queries: append([]*api.ViewQuery{first}, otherQueries...), Party: party}))
-		})
+		}))
 		switch code := entry.GetCode(err); {
-		case code == entry.CodeUnknownShard, code == entry.CodePermissionDenied:
+		case code == entry.CodeUnknownShard, code == entry.CodePermissionDenied, code == entry.CodeUnsupportedVersion:
 			// Separate views may have the shards.
 			return custody.ExpiredCandidates{}, nil
 		case response.GetIsIncomplete():
@@ -120,11 +120,11 @@ func (s Source) ListExpiredCandidates(ctx context.Context, minPositions view.Pos
 
 // ListKeys implements custody.Source. Its pages have no HolderTimes.
 func (s Source) ListKeys(ctx context.Context, query custody.Query, request custody.PageRequest) (custody.Holdings, error) {
-	response, err := CallViews(ctx, s.Client, s.addAddresses(query), func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListHoldingsResponse], error) {
+	response, err := CallViews(ctx, s.Client, s.addAddresses(query), requireVersion(func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.ListHoldingsResponse], error) {
 		return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{
 			Query: query, Party: request.Party, Limit: uint32(min(request.MaxCount, MaxHoldingsLimit)), Page: []byte(request.AfterKey), ListsCandidates: request.ListsCandidates, ListsRawKeys: true,
 		}))
-	})
+	}))
 	return custody.Holdings{Position: response.GetPosition(), Keys: convertKeys(slices.Concat(response.GetRawKeys(), response.GetCandidateKeys())), IsTruncated: response.GetTruncated()}, err
 }
 

@@ -2,6 +2,8 @@ package viewservice
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,9 +14,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-// versionedService answers GetRows as a view of the custody version.
+// versionedService answers as a view of the custody version. Its lists have that version as their only key.
 type versionedService struct {
 	apiconnect.ViewServiceClient
 	version uint32
@@ -35,4 +38,62 @@ func TestReadRowsSkipsAViewOfAnotherCustodyVersion(t *testing.T) {
 	}
 	testutil.RequireNoError(t, readRows("earlier", "current"))
 	testutil.RequireCode(t, readRows("earlier"), entry.CodeUnsupportedVersion)
+}
+
+func (s versionedService) listKeys() [][]byte { return [][]byte{[]byte(strconv.Itoa(int(s.version)))} }
+
+func newVersionedResponse[Message any](version uint32, message *Message) (*connect.Response[Message], error) {
+	response := connect.NewResponse(message)
+	if version >= custody.Version {
+		response.Header().Set("Chainlog-Custody-Version", strconv.Itoa(int(version)))
+	}
+	return response, nil
+}
+
+func (s versionedService) ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
+	return newVersionedResponse(s.version, &api.ListHoldingsResponse{RawKeys: s.listKeys()})
+}
+
+func (s versionedService) ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error) {
+	return newVersionedResponse(s.version, &api.ListIndexedKeysResponse{Keys: s.listKeys()})
+}
+
+func (s versionedService) ListExpiredCandidates(context.Context, *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
+	return newVersionedResponse(s.version, &api.ListExpiredCandidatesResponse{Keys: s.listKeys(), Positions: []uint64{1}})
+}
+
+func TestListsSkipViewsOfOtherCustodyVersions(t *testing.T) {
+	const shard = "nl/rtm"
+	views := &Client{Timeout: time.Minute}
+	for address, version := range map[string]uint32{"earlier": custody.Version - 1, "current": custody.Version, "later": custody.Version + 1} {
+		views.services.Store(viewShard{address, shard}, versionedService{version: version})
+	}
+	for name, testCase := range map[string]struct {
+		listKeys func(Source) ([]string, error)
+		// expectedCode is that without a view of this version.
+		expectedCode entry.Code
+	}{
+		"ListKeys": {func(source Source) ([]string, error) {
+			page, err := source.ListKeys(t.Context(), custody.Query{Shard: shard}, custody.PageRequest{})
+			return page.Keys, err
+		}, entry.CodeUnsupportedVersion},
+		"ListIndexedKeys": {func(source Source) ([]string, error) {
+			page, err := source.ListIndexedKeys(t.Context(), &custody.Query{Shard: shard}, 0)
+			return page.Keys, err
+		}, entry.CodeUnsupportedVersion},
+		"ListExpiredCandidates": {func(source Source) ([]string, error) {
+			candidates, err := source.ListExpiredCandidates(t.Context(), view.Positions{shard: 0}, "carrier")
+			return candidates.Keys, err
+		}, ""},
+	} {
+		listKeys := func(addresses ...string) ([]string, error) {
+			return testCase.listKeys(Source{Client: views, Addresses: map[entry.ShardName][]string{shard: addresses}})
+		}
+		if keys, err := listKeys("earlier", "later", "current"); err != nil || !slices.Equal(keys, []string{strconv.Itoa(custody.Version)}) {
+			t.Errorf("%s = %v, %v; expected the key of version %d", name, keys, err, custody.Version)
+		}
+		if keys, err := listKeys("earlier", "later"); len(keys) != 0 || entry.GetCode(err) != testCase.expectedCode {
+			t.Errorf("%s of other versions = %v, %v; expected no key and the code %q", name, keys, err, testCase.expectedCode)
+		}
+	}
 }
