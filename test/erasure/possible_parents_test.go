@@ -86,3 +86,26 @@ func TestErasedContainerHasNoContentInAShardWithoutItsEvents(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "has the later hold of the erased container", err)
 }
+
+func TestErasureOfAllShardsKeepsAHoldThatIsOpenedAfterItsPlan(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}), t.Context()
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
+	_, childCopy := formatPackingCopies("box", "pallet")
+	cluster.MustRun(childCopy+formatEvent("box", "scanned"), "append", "nl/rtm")
+	plans := testutil.Must(cluster.Client.PlanErasureRequest(ctx, client.ErasureRequest{Shards: []entry.ShardName{portShard, countryShard}, Keys: []string{"box"}}))
+	cluster.MustRun(formatEvent("box", "customs_hold.vet"), "append", "nl")
+	hasHold := func() bool {
+		return strings.Contains(cluster.MustRun("", "get", "nl/rtm", "pallet", "--json").Stdout, `"vet"`)
+	}
+	if !hasHold() {
+		t.Fatal("the content lacks its container's hold before the erasure")
+	}
+	result := cluster.Client.AppendErasure(ctx, &plans[0])[0]
+	var err error
+	if !hasHold() {
+		err = fmt.Errorf("the content has lost the hold, with Err = %v and CheckErr = %v", result.Err, result.CheckErr)
+	}
+	testutil.ExpectFailure(t, "has lost the hold, with Err = <nil> and CheckErr = <nil>", err)
+}
