@@ -42,24 +42,24 @@ func TestReadRowsSkipsAViewOfAnotherCustodyVersion(t *testing.T) {
 
 func (s versionedService) listKeys() [][]byte { return [][]byte{[]byte(strconv.Itoa(int(s.version)))} }
 
-func newVersionedResponse[Message any](version uint32, message *Message) (*connect.Response[Message], error) {
+func newVersionedResponse[Message any](version uint32, message *Message) *connect.Response[Message] {
 	response := connect.NewResponse(message)
 	if version >= custody.Version {
 		response.Header().Set("Chainlog-Custody-Version", strconv.Itoa(int(version)))
 	}
-	return response, nil
+	return response
 }
 
 func (s versionedService) ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
-	return newVersionedResponse(s.version, &api.ListHoldingsResponse{RawKeys: s.listKeys()})
+	return newVersionedResponse(s.version, &api.ListHoldingsResponse{RawKeys: s.listKeys()}), nil
 }
 
 func (s versionedService) ListIndexedKeys(context.Context, *connect.Request[api.ListIndexedKeysRequest]) (*connect.Response[api.ListIndexedKeysResponse], error) {
-	return newVersionedResponse(s.version, &api.ListIndexedKeysResponse{Keys: s.listKeys()})
+	return newVersionedResponse(s.version, &api.ListIndexedKeysResponse{Keys: s.listKeys()}), nil
 }
 
 func (s versionedService) ListExpiredCandidates(context.Context, *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
-	return newVersionedResponse(s.version, &api.ListExpiredCandidatesResponse{Keys: s.listKeys(), Positions: []uint64{1}})
+	return newVersionedResponse(s.version, &api.ListExpiredCandidatesResponse{Keys: s.listKeys(), Positions: []uint64{1}}), nil
 }
 
 func TestListsSkipViewsOfOtherCustodyVersions(t *testing.T) {

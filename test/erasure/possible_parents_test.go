@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -105,7 +106,7 @@ func TestErasureOfAllShardsKeepsAHoldThatIsOpenedAfterItsPlan(t *testing.T) {
 	result := cluster.Client.AppendErasure(ctx, &plans[0])[0]
 	var err error
 	if !hasHold() {
-		err = fmt.Errorf("the content has lost the hold, with Err = %v and CheckErr = %v", result.Err, result.CheckErr)
+		err = fmt.Errorf("the content has lost the hold, with the error %q", fmt.Sprint(errors.Join(result.Err, result.CheckErr)))
 	}
-	testutil.ExpectFailure(t, "has lost the hold, with Err = <nil> and CheckErr = <nil>", err)
+	testutil.ExpectFailure(t, `has lost the hold, with the error "<nil>"`, err)
 }
