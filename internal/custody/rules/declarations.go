@@ -30,6 +30,8 @@ type looseGroup struct {
 	declaredRepeats map[epcis.Digest]bool
 	// isDeclared has the Identity.ListDetail of each declaration.
 	isDeclared [listDetailMask + 1]bool
+	// hasRespelledUnmatched reports that a declaration without an exact match has an Identity.Canonical.
+	hasRespelledUnmatched bool
 }
 
 // groupDeclarations returns the group of each declaration in facts.
@@ -51,6 +53,7 @@ func groupDeclarations(facts FactList) map[epcis.Digest]*looseGroup {
 		group.declaredRepeats[declaration.deriveRepeat().Exact] = true
 		if group.isDeclared[declaration.ListDetail] = true; !group.isDelivered[declaration.Exact] {
 			group.unmatched[declaration.Transactions] = true
+			group.hasRespelledUnmatched = group.hasRespelledUnmatched || declaration.hasCanonical()
 		}
 	}
 	return groups
@@ -115,6 +118,7 @@ func (l FactList) HasLooseMatch(f fact) bool {
 // ones as appendUncertainFact gives them. It keeps a fact whose group may have evicted members, which findEvictionOrder then covers.
 func applyLooseMatches(facts FactList) FactList {
 	groups, maxEvictedTimes := groupDeclarations(facts), facts.findMaxEvictedTimes()
+	hasErasedEvent := len(slices.Collect(facts.ListFacts(erasedEvent))) != 0
 	// hasPlainDelivery has the Loose of each hand-over so far, and whether any with it was plain.
 	hasPlainDelivery := map[epcis.Digest]bool{}
 	parts, deliveries := slices.Collect(facts.VisitFacts), deliveryIndex{}
@@ -124,6 +128,11 @@ func applyLooseMatches(facts FactList) FactList {
 			continue
 		}
 		status := groups[event.Loose].judgeEvent(event)
+		// The erased event may be the exact match, and this one the correction of its spelling. A packing
+		// stays withdrawn, since the erasure of any event could otherwise put its key under a hold.
+		if status == eventWithdrawn && kind == HandOver && hasErasedEvent && (event.hasCanonical() || groups[event.Loose].hasRespelledUnmatched) {
+			status = eventUncertain
+		}
 		if event.isAmbiguousRepeat && status == eventValid {
 			status = eventWithdrawn
 		}
