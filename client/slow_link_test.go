@@ -45,6 +45,23 @@ func TestConsumerGetsAPageThatTakesSecondsToArrive(t *testing.T) {
 	})
 }
 
+func TestConsumerProgressesOverALinkOf40Kilobits(t *testing.T) {
+	runInVirtualTime(t, 1, func(t *testing.T, f *fixture) {
+		f.appendBehindSlowLink(500, 2000)
+		f.Nodes[0].LimitLink(5000)
+		consumer, _ := f.newConsumer(client.ConsumerOptions{})
+		// As `chainlog read` does, this gives up after a timeout without progress.
+		for {
+			startCount := consumer.GetProgressCount()
+			_, err := consumer.Next(withTimeout(t, 10*time.Second))
+			if err == nil || consumer.GetProgressCount() == startCount {
+				testutil.ExpectFailure(t, "is at position 0", err)
+				return
+			}
+		}
+	})
+}
+
 func TestConsumerProgressesIfATLSRecordTakesLongerThanTheLagWindow(t *testing.T) {
 	for _, kilobitsPerSecond := range []int{40, 64, 128} {
 		t.Run(fmt.Sprintf("%d kbit/s", kilobitsPerSecond), func(t *testing.T) {

@@ -21,7 +21,7 @@
 | 64 kbit/s | 450 | unfinished after 420 s | `unexpected EOF` after 263 s |
 | 40 kbit/s | 450 | not run | `unexpected EOF` after 265 s |
 
-**Test.** `TestConsumerProgressesIfATLSRecordTakesLongerThanTheLagWindow` reads 1 MB at 40, 64 and 128 kbit/s, and fails at each rate without the fix. It replaces the expected failure `TestConsumerProgressesOverALinkOf40Kilobits`, which still failed with the fix. That test's link delivered packets of 8 KiB, so no byte at all arrived for 1.6 s, and it kept sending the pages of closed connections. The new test limits each connection separately, with packets of 1,460 bytes, and its node has no minimum rate.
+**Test.** `TestConsumerProgressesIfATLSRecordTakesLongerThanTheLagWindow` reads 1 MB at 40, 64 and 128 kbit/s, and fails at each rate without the fix. `TestConsumerProgressesOverALinkOf40Kilobits` still fails with the fix, and stays as an expected failure. Its link delivers packets of 8 KiB, so no byte at all arrives for 1.6 s, and it keeps sending the pages of closed connections. The new test limits each connection separately, with packets of 1,460 bytes, and its node has no minimum rate.
 
 **Cost.** A source that is cut off inside a page's first TLS record now doubles the next window, as one that is cut off later in the page already did. A slow link still carries the start of the first page once for each doubling.
 

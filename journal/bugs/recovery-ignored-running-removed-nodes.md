@@ -12,6 +12,7 @@ The port had resumed through `--accept-loss-after`, through a `recover` of the p
 **Test.** `TestRecoverNamesARemovedNodeThatHasResumedItsShard`.
 
 **Cost.** Up to 3 s for each request if such a node's address drops packets. A removed node that returns with an old disk must be named or stopped too.
+With a paused removed node, on a loaded machine, `recover 'nl/*'` took 12 s instead of 9 s, and its dry run 24 s instead of 8 s.
 
 **Second fix.** A port [no longer resumes before its registry](shard-resumed-before-its-registry.md).
 

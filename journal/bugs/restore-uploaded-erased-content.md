@@ -18,3 +18,4 @@ An independent model-run test of recoveries found that this missed replicas that
 Refusing the upload after a gap, or while a replica answers, was rejected: a backup that exceeds the disk could then not refill a lost store, which is the option's purpose.
 
 **Cost.** A restore that uploads reads the records since the backup twice, and holds their tombstones in memory. It waits up to 6 s for each shard if other nodes drop packets, and reads a longer registry once for each shard.
+If the replicas that had a tombstone are lost after such an upload, and the country resumes from the backup, the erased entry is unreadable (`object_lost`) until the `erase` command that `status` names has run.

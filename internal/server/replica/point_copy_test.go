@@ -73,6 +73,7 @@ func TestLinkedPointNeedsAProposalForEachLaterRecord(t *testing.T) {
 		"last checkpoint, equal timestamp": {[][]byte{buildProposal(2000, first)}, [][]byte{first, checkpoint}, 2000, false},
 		"last checkpoint, later proposal":  {[][]byte{buildProposal(2000, first), buildProposal(2001, second)}, [][]byte{first, checkpoint}, 2000, true},
 		"other order":                      {[][]byte{buildProposal(2000, second), buildProposal(2000, first)}, [][]byte{first, second}, 2000, false},
+		"log before the last record":       {[][]byte{buildProposal(1999, first)}, [][]byte{first}, 2000, false},
 		"log before the last timestamp":    {[][]byte{buildProposal(1999, first)}, [][]byte{checkpoint}, 2000, false},
 	} {
 		linked := LinkedPoint{Point: ApplyPoint{Position: pointPosition}, proposals: test.proposals}
