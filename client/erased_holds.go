@@ -206,8 +206,9 @@ func (h *holdCheck) compareHolds(ctx context.Context, targets []shardTarget, sav
 	return report, nil
 }
 
-// listUnnamedShards returns the shards that the erasure does not name, and that a query merges with a named one by the cached registry.
-func (h *holdCheck) listUnnamedShards(ctx context.Context) (shards []entry.ShardName, _ error) {
+// listMergedShards returns the shards that a query merges with a named one by the cached registry. That includes the
+// named ones, since a key can get a hold in one of them after the plan.
+func (h *holdCheck) listMergedShards(ctx context.Context) (shards []entry.ShardName, _ error) {
 	for _, named := range h.namedShards {
 		state, err := h.client.GetCachedRegistry(ctx, named.GetCountry())
 		if err != nil {
@@ -218,7 +219,7 @@ func (h *holdCheck) listUnnamedShards(ctx context.Context) (shards []entry.Shard
 		}
 	}
 	slices.Sort(shards)
-	return slices.DeleteFunc(slices.Compact(shards), func(shard entry.ShardName) bool { return slices.Contains(h.namedShards, shard) }), nil
+	return slices.Compact(shards), nil
 }
 
 // mapMergedPorts maps each port to its predecessor, if either is named.

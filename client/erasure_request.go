@@ -129,8 +129,8 @@ func (r *ErasureRequest) checkPredecessor(ctx context.Context, c *Client, predec
 
 // addHolds sets the Holds, the Tombstones and the OpenHolds of plans, and fails unless check may remove those holds.
 func addHolds(ctx context.Context, check *holdCheck, plans []ErasurePlan) error {
-	unnamedShards, searchErr := check.listUnnamedShards(ctx)
-	checksAllKeys := len(unnamedShards) != 0 && !check.removable.hasAll()
+	mergedShards, searchErr := check.listMergedShards(ctx)
+	checksAllKeys := len(mergedShards) != 0 && !check.removable.hasAll()
 	var targets []shardTarget
 	for _, plan := range plans {
 		searchErr = cmp.Or(searchErr, plan.SearchErr)

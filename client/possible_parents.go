@@ -11,9 +11,9 @@ import (
 )
 
 // listWholeKeys returns the whole-key targets whose rows have had an event, and the shards in which those keys can have a hold that no target covers.
-func (h *holdCheck) listWholeKeys(ctx context.Context, targets []shardTarget) (wholeKeys []shardTarget, unnamedShards []entry.ShardName, _ error) {
-	unnamedShards, err := h.listUnnamedShards(ctx)
-	if err != nil || len(unnamedShards) == 0 || h.removable.hasAll() {
+func (h *holdCheck) listWholeKeys(ctx context.Context, targets []shardTarget) (wholeKeys []shardTarget, mergedShards []entry.ShardName, _ error) {
+	mergedShards, err := h.listMergedShards(ctx)
+	if err != nil || len(mergedShards) == 0 || h.removable.hasAll() {
 		return nil, nil, err
 	}
 	for _, target := range targets {
@@ -22,7 +22,7 @@ func (h *holdCheck) listWholeKeys(ctx context.Context, targets []shardTarget) (w
 			wholeKeys = append(wholeKeys, target)
 		}
 	}
-	return wholeKeys, unnamedShards, nil
+	return wholeKeys, mergedShards, nil
 }
 
 // listLinks returns the distinct known links of targets.
@@ -39,17 +39,17 @@ func (h *holdCheck) listLinks(targets []shardTarget) (links []string) {
 // prefetchPossibleParents does the reads of addPossibleParents for the keys that an earlier check has found. It precedes the
 // request for the tombstone's head, so that a key's events during those reads do not fail the condition. The later calls repeat its errors.
 func (h *holdCheck) prefetchPossibleParents(ctx context.Context, targets []shardTarget, positions map[entry.ShardName]uint64) {
-	wholeKeys, unnamedShards, _ := h.listWholeKeys(ctx, targets)
+	wholeKeys, mergedShards, _ := h.listWholeKeys(ctx, targets)
 	if links := h.listLinks(wholeKeys); len(links) != 0 {
-		_ = h.readShipments(ctx, unnamedShards, links, positions)
+		_ = h.readShipments(ctx, mergedShards, links, positions)
 	}
 }
 
-// addPossibleParents adds to deciding the other whole keys of targets that may have a hold through a shard that the erasure does not name.
+// addPossibleParents adds to deciding the other whole keys of targets that may have a hold through another shard.
 // The erasure of a key ends the links of its contents in that shard, even if none of its own events there shows a packing.
 // If those shards cannot be read, or if the key is unknown, it searches the target's shard for such contents instead.
 func (h *holdCheck) addPossibleParents(ctx context.Context, targets, deciding []shardTarget, positions map[entry.ShardName]uint64) ([]shardTarget, error) {
-	wholeKeys, unnamedShards, err := h.listWholeKeys(ctx, targets)
+	wholeKeys, mergedShards, err := h.listWholeKeys(ctx, targets)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (h *holdCheck) addPossibleParents(ctx context.Context, targets, deciding []
 	if len(links) == 0 {
 		return deciding, nil
 	}
-	if readErr := h.readShipments(ctx, unnamedShards, links, positions); readErr != nil {
+	if readErr := h.readShipments(ctx, mergedShards, links, positions); readErr != nil {
 		// The comparison of a known key needs those shards in any case.
 		if len(h.listLinks(deciding)) != 0 {
 			return nil, readErr
@@ -77,7 +77,7 @@ func (h *holdCheck) addPossibleParents(ctx context.Context, targets, deciding []
 			return deciding, err
 		}
 		cause := entry.AsError(readErr)
-		return nil, entry.Errorf(cause.Code, "key %q has had contents in %s, and may have a hold in one of %v: %s", h.getRow(parents[0]).link, parents[0].shard, unnamedShards, cause.Message)
+		return nil, entry.Errorf(cause.Code, "key %q has had contents in %s, and may have a hold in one of %v: %s", h.getRow(parents[0]).link, parents[0].shard, mergedShards, cause.Message)
 	}
 	for _, target := range candidates {
 		if slices.ContainsFunc(h.histories[h.getRow(target).link], func(history *rules.History) bool {

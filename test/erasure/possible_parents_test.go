@@ -104,9 +104,8 @@ func TestErasureOfAllShardsKeepsAHoldThatIsOpenedAfterItsPlan(t *testing.T) {
 		t.Fatal("the content lacks its container's hold before the erasure")
 	}
 	result := cluster.Client.AppendErasure(ctx, &plans[0])[0]
-	var err error
 	if !hasHold() {
-		err = fmt.Errorf("the content has lost the hold, with the error %q", fmt.Sprint(errors.Join(result.Err, result.CheckErr)))
+		t.Fatalf("the content has lost the hold, with the error %v", errors.Join(result.Err, result.CheckErr))
 	}
-	testutil.ExpectFailure(t, `has lost the hold, with the error "<nil>"`, err)
+	testutil.RequireCode(t, result.Err, entry.CodeUnsafeChange)
 }
