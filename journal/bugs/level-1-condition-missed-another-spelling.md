@@ -20,3 +20,6 @@ That refusal and that answer would end the wrong results, at this cost in availa
 
 **A bug of this fix.** A model-run review found that it also refused the impossible position with which an outbox uses up the sequence number of a port's false condition.
 That entry stayed queued, with an unknown outcome, until `upgrade finalize`. The replica now judges that position (`TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings`).
+
+**Another, open.** Admission judges by what its replica has applied. In one full run, `TestReplicasFindUnlistedSpellings` got `unsupported_version` for a condition that an acknowledged hold had made false.
+By reading, only a replica that had yet to apply the hold gives that answer. Both codes refuse the entry. The test now waits until each replica has the hold. An exact answer would need a confirmed position before the refusal.

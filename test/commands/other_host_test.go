@@ -151,6 +151,12 @@ func TestReplicasFindUnlistedSpellings(t *testing.T) {
 	for _, key := range storedKeys {
 		holdPosition := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(key), []byte(`{"driver":1}`)),
 			entry.NewEvent("scanned", []byte("https://brand.example/01/9521234000013/21/C"), []byte(`{"other":1}`)))
+		// A replica that has yet to apply the hold refuses the condition with unsupported_version; see the known issues.
+		for _, process := range cluster.Nodes {
+			harness.WaitUntil(t, "node "+process.Name+" has applied the hold", func() bool {
+				return uint64(len(cluster.ReadLog("nl/rtm", "--node", process.Name))) >= holdPosition
+			})
+		}
 		_, err := writer.AppendIf(t.Context(), lastPosition, entry.NewEvent("customs_release", []byte(link), nil))
 		if failure := entry.AsError(err); failure == nil || failure.LastPosition != holdPosition {
 			t.Errorf("the release after the hold of %s returned %v, expected a failed condition with position %d", key, err, holdPosition)
