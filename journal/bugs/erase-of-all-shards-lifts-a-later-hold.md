@@ -13,3 +13,11 @@ The command exited with 0, and the pallet had lost the hold. `submit` also saved
 Reading only the records that the other named shards have got since the plan would cost less, and was not tried.
 
 **Test.** `TestErasureOfAllShardsKeepsAHoldThatIsOpenedAfterItsPlan`.
+
+**Open.** A second independent model-run test confirmed the fix, and found these:
+
+- With no port at the time of the plan, no plain key is checked again. A hold in a first port that opens meanwhile is lifted without a report, as before the fix. `TestErasureKeepsAHoldThatIsOpenedInAFirstPortAfterItsPlan` is the expected failure. No fix was tried.
+- The fix added three refusals, which are kept because a silently lifted hold is worse. After a port has failed, `findChangedHolds` repeats its error for every later tombstone: 9 or 10 of 30 were refused.
+  `submit` of a key whose events are all erased reads the whole shard, and so needs the object store. With 20 ports, `submit` of a key with 200 events a second failed 2 of 2 times, where it had passed. None has a test.
+- 40,000 keys beside 20 ports took 7.8 s instead of 1.9 s (one run each).
+- In one run, `submit` reported the removal of the container's hold, which only its content had lost.

@@ -9,3 +9,6 @@
 **Open.** No fix was tried. The outbox could report `Unknown` for an entry with a former signature, but its callers recognize a lost entry by `chain_mismatch`. [Some such entries have no former signature](outbox-doubles-a-forwarded-entry.md).
 
 **Test.** `TestOutboxRefusesNoEntryThatARecoveryKeepsUnderAnotherChainHash` is the expected failure.
+
+**Writers too, seen once.** In a recorded campaign on e0ad1c19823f, entries that a Writer had reported as refused were in the log after a recovery with `--lost-node`. The reported positions were among the survivor's uncommitted ones, and the Writer's grant had ended under load.
+The likely cause is that the cut-off leader held the entries, and its successor refused their resend. The recovery then abandoned the history with that refusal. This was not reproduced, has no test, and no fix was tried.

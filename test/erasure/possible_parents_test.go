@@ -109,3 +109,25 @@ func TestErasureOfAllShardsKeepsAHoldThatIsOpenedAfterItsPlan(t *testing.T) {
 	}
 	testutil.RequireCode(t, result.Err, entry.CodeUnsafeChange)
 }
+
+func TestErasureKeepsAHoldThatIsOpenedInAFirstPortAfterItsPlan(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}), t.Context()
+	_, childCopy := formatPackingCopies("box", "pallet")
+	cluster.MustRun(childCopy+formatEvent("box", "scanned"), "append", "nl")
+	plans := testutil.Must(cluster.Client.PlanErasureRequest(ctx, client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"box"}}))
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatEvent("box", "customs_hold.vet"), "append", "nl/rtm")
+	hasHold := func() bool {
+		return strings.Contains(cluster.MustRun("", "get", "nl/rtm", "pallet", "--json").Stdout, `"vet"`)
+	}
+	if !hasHold() {
+		t.Fatal("the content lacks its container's hold before the erasure")
+	}
+	result := cluster.Client.AppendErasure(ctx, &plans[0])[0]
+	var err error
+	if !hasHold() {
+		err = fmt.Errorf("the content has lost the hold, with the error %q", fmt.Sprint(errors.Join(result.Err, result.CheckErr)))
+	}
+	testutil.ExpectFailure(t, `has lost the hold, with the error "<nil>"`, err)
+}
