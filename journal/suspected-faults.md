@@ -22,3 +22,5 @@ Models found these by reading the code, unless a row says otherwise. None has be
 | Full disks | Seen by one test: below `reserve_bytes`, a Writer's revocation after refused events took 1.4 to 2.3 s, and got `overloaded` with a `Timeout` of 1 s. |
 | Object store | Seen by one test: while a second store was added, `status --wait` after the first restart waited about 33 s for `archive_behind`. With a long history it may wait for the whole copy. |
 | Restores | Seen once: after a restore with an open move, the outgoing replica reported for 3 minutes that it was catching up, although it had no lag. |
+| Object store | Seen once, at a load average of 185: in `TestPromisesHoldWhileTheObjectStoreFails`, the replicas had not evicted a segment after 2 minutes. Requests to the test's store had timed out, and uploads were far behind. Starvation is likely, but not proved. |
+| Outbox | Seen once, under the same load: after a restore, a repeated `append` reported no line as saved, and the log had each once. Its output was not kept. |
