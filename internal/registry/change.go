@@ -128,6 +128,7 @@ func (s *State) applyChange(change entry.Change) error {
 			return err
 		}
 		s.witnesses[change.Name] = change.Witness
+		s.recordMigrationKey(change.Witness)
 	case entry.RemoveWitness:
 		if _, found := s.witnesses[change.Name]; !found {
 			return fmt.Errorf("there is no witness %q", change.Name)

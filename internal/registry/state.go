@@ -86,6 +86,8 @@ type State struct {
 	featureLevel entry.FeatureLevel
 	// upgradePosition is that of the entry that raised featureLevel from entry.FeatureLevelInitial, or 0.
 	upgradePosition uint64
+	// migrationKeys are the keys for which IsMigrationKey is true.
+	migrationKeys []entry.PublicKey
 	// endorsements start with that of the genesis.
 	endorsements []endorsement
 	epochs       []entry.Epoch
