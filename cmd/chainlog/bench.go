@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"os"
+	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -56,7 +58,7 @@ func (app *application) completeWorkload(flags *pflag.FlagSet, options *bench.Lo
 func newBenchCommand(app *application) *cobra.Command {
 	var options bench.LocalOptions
 	var serverCPUs, leaderSignal, followerSignal string
-	var hasTimeline bool
+	var hasTimeline, isInNamespace bool
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure throughput and latency, and check every answer",
@@ -68,9 +70,13 @@ Latency counts from an event's scheduled time; a refusal or timeout counts as in
 with each other. A violation gives exit code 5.`,
 		Example: `  chainlog bench --rate 40000 --writers 2000
   chainlog bench --rate 0 --shared-client --connections 12 --views 0 --payload-bytes 512 --server-cpus 0-11
-  chainlog bench --rate 40000 --leader-signal STOP`,
+  chainlog bench --rate 40000 --leader-signal STOP
+  chainlog bench --rate 40000 --views 9 --view-machines 9 --slow-views 0.33 --slow-link-mbit 800`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Slow.LinkMegabits > 0 && !isInNamespace {
+				return executeInNetworkNamespace()
+			}
 			app.completeWorkload(command.Flags(), &options)
 			options.ConfigPath, options.KeyFile = app.configFlag, app.keyFile
 			if !command.Flags().Changed("shard-count") {
@@ -102,11 +108,32 @@ with each other. A violation gives exit code 5.`,
 	flags.StringVar(&serverCPUs, "server-cpus", "", "pin the nodes to these `CPUS`, such as 0-11")
 	flags.StringVar(&leaderSignal, "leader-signal", "", "send `SIGNAL` STOP (for 2 s) or KILL to the busiest shard's leader, halfway through")
 	flags.StringVar(&followerSignal, "follower-signal", "", "send that `SIGNAL` to one of its followers instead")
+	flags.IntVar(&options.ViewMachineCount, "view-machines", 0, "run the views in `N` processes, which stand for machines (default: half of the cores)")
+	flags.Float64Var(&options.Slow.ViewFraction, "slow-views", 0, "make this `FRACTION` of the views' machines slow")
+	flags.StringVar(&options.Slow.Replica, "slow-replica", "", "make the machine of this `REPLICA` of the busiest shard slow: leader or follower")
+	flags.DurationVar(&options.Slow.StartTime, "slow-after", 0, "those machines become slow after this `DURATION` of the measurement")
+	flags.Float64Var(&options.Slow.StoppedFraction, "slow-stopped-fraction", 0.5, "they are stopped, for 20 to 50 ms at a time, for this `FRACTION` of the time")
+	flags.IntVar(&options.Slow.LinkMegabits, "slow-link-mbit", 0, "their links carry `RATE` Mbit/s each way; needs Linux with unshare, nsenter, ip and tc")
+	flags.BoolVar(&isInNamespace, inNamespaceFlag, false, "")
+	flags.Lookup(inNamespaceFlag).Hidden = true
+	flags.StringVar(&options.ServerExecutable, "server-executable", "", "run the nodes and views with the chainlog at `PATH`, to compare builds under one load generator")
 	flags.StringVar(&options.ObjectStore, "object-store", "", "archive sealed segments under this file:// or s3:// `URL`, and leave them there")
 	flags.Int64Var(&options.LocalHistoryBytes, "local-history-bytes", 0, "with --object-store, keep `B` bytes of sealed segments on each node (default 2 GiB)")
 	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
 	command.AddCommand(newBenchPlanCommand(app), newBenchHostCommand(app), newBenchReportCommand(app), newBenchWorkerCommand(app))
 	return command
+}
+
+const inNamespaceFlag = "in-network-namespace"
+
+// executeInNetworkNamespace replaces this process by the same command in an empty network namespace.
+func executeInNetworkNamespace() error {
+	executable, executableErr := os.Executable()
+	path, err := exec.LookPath(bench.NamespaceCommand[0])
+	if err = cmp.Or(executableErr, err); err != nil {
+		return err
+	}
+	return syscall.Exec(path, slices.Concat(bench.NamespaceCommand, []string{executable}, os.Args[1:], []string{"--" + inNamespaceFlag}), os.Environ())
 }
 
 func (app *application) newBenchLauncher() (bench.Launcher, error) {

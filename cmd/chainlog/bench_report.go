@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/bench"
@@ -61,6 +62,9 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 	}
 	if erasure := report.Erasure; erasure != nil {
 		app.printText("erasure: tombstones in %.2f s, compaction in %.2f s; %s", erasure.ErasureSeconds, erasure.CompactionSeconds, formatLatencies(erasure.Latencies))
+	}
+	if slow := report.Slow; slow != nil {
+		app.printText("slow machines: %s; meanwhile, without their views: %s", strings.Join(slow.Machines, ", "), formatLatencies(slow.Latencies))
 	}
 	if report.Fault.Time > 0 {
 		app.printText("recovery: latency was normal %s ms after the fault", formatMilliseconds(report.RecoveryTime))

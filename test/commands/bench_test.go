@@ -42,6 +42,16 @@ func TestBenchLosesNothingWhenItKillsAReplica(t *testing.T) {
 	}
 }
 
+func TestBenchChecksItsAnswersWithSlowMachines(t *testing.T) {
+	t.Parallel()
+	for _, linkRate := range []string{"0", "100"} {
+		report := decodeCheckedReport(t, runBench(t, "--view-machines", "2", "--slow-views", "0.5", "--slow-replica", "follower", "--slow-link-mbit", linkRate), 2)
+		if slow := report.Slow; slow == nil || len(slow.Machines) != 2 || slow.Machines[0] != "views-2" || slow.VisibleP99 == nil {
+			t.Errorf("with a link of %s Mbit/s, got %+v, expected views-2, a node, and the other view's latency", linkRate, slow)
+		}
+	}
+}
+
 func TestBenchRestartsViewsFromSnapshotsAndErases(t *testing.T) {
 	t.Parallel()
 	report := decodeCheckedReport(t, runBench(t, "--views", "6", "--keys", "300", "--history-factor", "1", "--restart-views", "--erase-fraction", "0.1"), 6)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -15,9 +16,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 const (
@@ -35,6 +34,8 @@ const (
 type LocalOptions struct {
 	Workload
 	ShardCount int
+	// ViewMachineCount is the number of processes that run the views. The default is half of the cores.
+	ViewMachineCount int
 	// ConfigPath, if set, selects an existing cluster, and KeyFile replaces its key.
 	ConfigPath, KeyFile string
 
@@ -47,6 +48,9 @@ type LocalOptions struct {
 	// LeaderSignal and FollowerSignal, SIGSTOP or SIGKILL, hit that replica of the busiest shard halfway
 	// through the measurement.
 	LeaderSignal, FollowerSignal syscall.Signal
+	Slow                         SlowOptions
+	// ServerExecutable, if set, is another build of chainlog, which runs the nodes and the views.
+	ServerExecutable string
 	// ProfileDirectory, if set, receives each process's CPU profile of the measurement.
 	ProfileDirectory string
 }
@@ -63,37 +67,36 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	defer func() { err = errors.Join(err, os.RemoveAll(directory), rowfile.RemoveOrphans(rowfile.DefaultRoot)) }()
 	launcher.PlanDirectory, launcher.CacheDirectory, launcher.OutputDirectory = directory, directory, directory
 
-	var cluster *devcluster.Cluster
+	run := &localRun{LocalOptions: options}
+	defer func() { err = errors.Join(err, run.close()) }()
 	var plan *Plan
 	if options.ConfigPath == "" {
-		if cluster, err = options.startCluster(ctx); err != nil {
+		if err := run.startCluster(ctx); err != nil {
 			return nil, err
 		}
-		defer func() { err = errors.Join(err, cluster.Close()) }()
-		plan = newPlan(options.Workload, cluster.Shards)
-		plan.ConfigPath, plan.IsTemporary = cluster.ConfigPath, true
+		plan = newPlan(options.Workload, run.cluster.Shards)
+		plan.ConfigPath, plan.IsTemporary = run.cluster.ConfigPath, true
 	} else if plan, err = options.planExistingCluster(ctx); err != nil {
 		return nil, err
 	}
 	plan.ProfileDirectory = options.ProfileDirectory
-	plan.addLocalWorkers()
-	if cluster != nil {
-		// The workers stand for other machines. On a saturated one they must not starve the
-		// nodes' log writers, nor starve themselves (journal/connections.md).
-		launcher.WorkerCommand = slices.Concat([]string{"nice", "-n", "3"}, launcher.WorkerCommand)
+	plan.addLocalWorkers(options.ViewMachineCount)
+	if err := run.addWorkerMachines(ctx, plan, launcher.WorkerCommand); err != nil {
+		return nil, err
 	}
 	if err := plan.save(directory); err != nil {
 		return nil, err
 	}
 
 	var measured supervisionResult
+	launcher.machines = run.workers
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return launcher.runWorkers(ctx, listIndexes(len(plan.Workers)), func() time.Time {
 			startTime := time.Now().Add(startDelay)
-			if cluster != nil {
+			if run.cluster != nil {
 				group.Go(func() (err error) {
-					measured, err = options.superviseNodes(ctx, cluster, newRunClock(startTime.Add(plan.Warmup)))
+					measured, err = run.superviseMachines(ctx, newRunClock(startTime.Add(plan.Warmup)))
 					return err
 				})
 			}
@@ -103,7 +106,9 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	report, err := BuildReport(plan, ReportOptions{Fault: Fault{Time: measured.signalTime}}, directory)
+	report, err := BuildReport(plan, ReportOptions{
+		Fault: Fault{Time: cmp.Or(measured.signalTime, options.Slow.StartTime)}, slowMachines: measured.slowMachines, slowStartTime: options.Slow.StartTime,
+	}, directory)
 	if err == nil {
 		report.ServerCores, report.StolenCores = measured.serverCores, measured.stolenCores
 	}
@@ -122,23 +127,12 @@ func (o *LocalOptions) validate() error {
 		return entry.Errorf(entry.CodeInvalidArgument, "a log age needs the temporary cluster; leave out the configuration file")
 	case o.ConfigPath != "" && o.Retention != 0:
 		return entry.Errorf(entry.CodeInvalidArgument, "a retention changes the custody view's snapshots, so it needs the temporary cluster; leave out the configuration file")
+	case o.ViewMachineCount < 0 || o.ViewMachineCount > o.Views:
+		return entry.Errorf(entry.CodeInvalidArgument, "view machine count is %d; expected at most one for each of the %d views", o.ViewMachineCount, o.Views)
 	case o.FollowerSignal != 0 && (o.LeaderSignal != 0 || o.ReplicaCount < 3):
 		return entry.Errorf(entry.CodeInvalidArgument, "a follower signal needs at least 3 replicas and no leader signal, so that a majority remains")
 	}
-	return o.Validate()
-}
-
-func (o *LocalOptions) startCluster(ctx context.Context) (*devcluster.Cluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
-	defer cancel()
-	return devcluster.Start(ctx, devcluster.Options{
-		Shards: nameShards(o.ShardCount, countryCodes[:o.CountryCount]), ReplicaCount: o.ReplicaCount, ServerCPUs: o.ServerCPUs,
-		ObjectStore: o.ObjectStore,
-		ConfigureNode: func(config *node.Config) {
-			config.EnableProfiling, config.LocalHistoryBytes = o.ProfileDirectory != "", o.LocalHistoryBytes
-			config.InitialLogAge = node.Duration(o.LogAge)
-		},
-	})
+	return cmp.Or(o.Validate(), o.validateSlowOptions())
 }
 
 // planExistingCluster loads the first ShardCount shards, in order of name.
@@ -169,19 +163,20 @@ func (o *LocalOptions) planExistingCluster(ctx context.Context) (*Plan, error) {
 	return plan, err
 }
 
-func (p *Plan) addLocalWorkers() {
+func (p *Plan) addLocalWorkers(viewMachineCount int) {
 	writerCount := max(1+(p.Connections-1)/maxWorkerConnections, 1+(p.Rate-1)/maxWorkerRate)
 	if !p.SharedClient {
 		writerCount = max(writerCount, 1+(p.Connections-1)/maxWorkerClients)
 	}
 	p.addWorkers(RoleWriter, listIndexes(len(p.Shards)), make([]string, writerCount))
 	p.addUploadWorker("")
-	p.addWorkers(RoleView, listIndexes(len(p.Shards)), make([]string, max(1, min(p.Views, runtime.NumCPU()/2))))
+	p.addWorkers(RoleView, listIndexes(len(p.Shards)), make([]string, cmp.Or(viewMachineCount, max(1, min(p.Views, runtime.NumCPU()/2)))))
 	// Each role shares half of the cores. Processes that all size themselves for the whole machine
 	// spend it on spinning threads.
 	workerCounts := map[Role]int{}
-	for _, worker := range p.Workers {
+	for index, worker := range p.Workers {
 		workerCounts[worker.Role]++
+		p.Workers[index].Machine = fmt.Sprintf("%ss-%d", worker.Role, workerCounts[worker.Role])
 	}
 	for i := range p.Workers {
 		p.Workers[i].ProcessorCount = max(2, runtime.NumCPU()/2/workerCounts[p.Workers[i].Role])

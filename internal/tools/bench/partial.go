@@ -29,7 +29,7 @@ func replaceMissingResults(plan *Plan, results []*workerResult) (missingWorkers 
 				result.Writers = append(result.Writers, newFailedWriterResult(plan, task))
 			} else {
 				result.Views = append(result.Views, &viewResult{
-					ShardIndex: task.ShardIndex, Host: worker.Host, Series: make([]visibilitySeries, task.Count), FailedCount: task.Count,
+					ShardIndex: task.ShardIndex, Series: make([]visibilitySeries, task.Count), FailedCount: task.Count,
 				})
 			}
 		}

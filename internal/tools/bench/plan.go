@@ -6,6 +6,7 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -143,9 +144,11 @@ type Task struct {
 // WorkerPlan is the work of one process.
 type WorkerPlan struct {
 	Role Role `json:"role"`
-	// Host is empty in a run on one machine.
-	Host  string `json:"host,omitempty"`
-	Tasks []Task `json:"tasks"`
+	// Host is empty in a run on loopback.
+	Host string `json:"host,omitempty"`
+	// Machine, in a run on one machine, names the machine that the process stands for.
+	Machine string `json:"machine,omitempty"`
+	Tasks   []Task `json:"tasks"`
 	// ProcessorCount, if not 0, is the worker's GOMAXPROCS.
 	ProcessorCount int `json:"processor_count,omitempty"`
 }
@@ -279,6 +282,10 @@ func (p *Plan) addWorkers(role Role, shardIndexes []int, hosts []string) {
 func (p *Plan) deriveSigner(role Role, shardIndex, index int) *entry.Signer {
 	seed := sha256.Sum256(fmt.Appendf(nil, "%s %s %d %d", p.Secret, role, shardIndex, index))
 	return entry.NewSigner(ed25519.NewKeyFromSeed(seed[:]))
+}
+
+func (p *Plan) getMachineName(workerIndex int) string {
+	return cmp.Or(p.Workers[workerIndex].Machine, p.Workers[workerIndex].Host)
 }
 
 // getEventTime returns when views restart and keys are erased, from the start of the measurement.

@@ -24,6 +24,9 @@ type Launcher struct {
 	PlanDirectory, CacheDirectory, OutputDirectory string
 	// Stderr receives the workers' logs.
 	Stderr io.Writer
+
+	// machines, in a run on one machine, has an element for each worker of the plan.
+	machines []*localMachine
 }
 
 // runWorkers runs the workers with the given indexes. It calls getStartTime once all are ready.
@@ -54,7 +57,11 @@ func (l *Launcher) runWorkers(ctx context.Context, indexes []int, getStartTime f
 }
 
 func (l *Launcher) runWorker(ctx context.Context, index int, stderr io.Writer, waitForStartTime func() time.Time) error {
-	command := exec.CommandContext(ctx, l.WorkerCommand[0], slices.Concat(l.WorkerCommand[1:], []string{
+	argv := l.WorkerCommand
+	if l.machines != nil {
+		argv = l.machines[index].command
+	}
+	command := exec.CommandContext(ctx, argv[0], slices.Concat(argv[1:], []string{
 		"--directory", l.PlanDirectory, "--index", strconv.Itoa(index), "--cache-directory", l.CacheDirectory, "--output-directory", l.OutputDirectory,
 	})...)
 	command.Stderr = stderr
@@ -68,6 +75,9 @@ func (l *Launcher) runWorker(ctx context.Context, index int, stderr io.Writer, w
 	}
 	if err := command.Start(); err != nil {
 		return err
+	}
+	if l.machines != nil {
+		l.machines[index].getPID, l.machines[index].signal = func() int { return command.Process.Pid }, command.Process.Signal
 	}
 	if bufio.NewScanner(stdout).Scan() {
 		// If the worker has exited, Wait reports why.

@@ -113,13 +113,14 @@ type Report struct {
 	Restart    *RestartReport `json:"restart,omitempty"`
 	Erasure    *ErasureReport `json:"erasure,omitempty"`
 	Upload     *UploadReport  `json:"upload,omitempty"`
+	Slow       *SlowReport    `json:"slow,omitempty"`
 	// Traces cover the busiest shard, and all others.
 	Traces []TraceReport `json:"traces,omitempty"`
 	// MissingWorkers have no result, in a partial report.
 	MissingWorkers []MissingWorker `json:"missing_workers,omitempty"`
 
 	Shards []ShardReport `json:"-"`
-	// ViewHosts has the visible latency of the busiest shard on each host, in a run on several machines.
+	// ViewHosts has the visible latency of the busiest shard on each host.
 	ViewHosts []HostReport `json:"-"`
 	// Timeline has each second for all shards, and for the busiest.
 	Timeline []SecondReport `json:"-"`
@@ -176,6 +177,10 @@ type ReportOptions struct {
 	Fault Fault
 	// IsPartial counts the events and views of a worker without a result as failed. Otherwise that is an error.
 	IsPartial bool
+
+	// slowMachines were slow from slowStartTime on.
+	slowMachines  []string
+	slowStartTime time.Duration
 }
 
 // BuildReport merges the result files of plan's workers, which are anywhere under directories.
@@ -190,7 +195,9 @@ func BuildReport(plan *Plan, options ReportOptions, directories ...string) (*Rep
 			len(missing), len(results), directories, missing[0].Index, missing[0].Host)
 	}
 	report := mergeResults(plan, options.Fault, results)
-	report.MissingWorkers = missing
+	if report.MissingWorkers = missing; options.slowMachines != nil {
+		report.Slow = buildSlowReport(plan, results, options.slowMachines, options.slowStartTime)
+	}
 	return report, nil
 }
 
@@ -199,7 +206,7 @@ func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
 	b.ErrorCounts, b.Fault, b.SharedClient = map[entry.Code]uint64{}, fault, plan.SharedClient
 	writers, views := make([][]*writerResult, len(plan.Shards)), make([][]*viewResult, len(plan.Shards))
 	var upload *writerResult
-	for _, result := range results {
+	for index, result := range results {
 		for _, writer := range result.Writers {
 			if writer.IsUpload {
 				upload = writer
@@ -208,6 +215,7 @@ func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
 			}
 		}
 		for _, view := range result.Views {
+			view.machine = plan.getMachineName(index)
 			views[view.ShardIndex] = append(views[view.ShardIndex], view)
 		}
 		if cores := computeCoreCount(result.CPUTime, plan.Duration); len(result.Views) > 0 {
@@ -322,9 +330,6 @@ func (b *reportBuilder) listEventLatencies(writers []*writerResult, views []*vie
 
 func (b *reportBuilder) addViewHosts(writers []*writerResult, views []*viewResult) {
 	for index, view := range views {
-		if view.Host == "" {
-			return
-		}
 		latencies, visibility := newLatencyHistograms(), newVisibility(views[index:index+1])
 		for _, writer := range writers {
 			for _, sample := range writer.Samples {
@@ -332,7 +337,7 @@ func (b *reportBuilder) addViewHosts(writers []*writerResult, views []*viewResul
 				latencies.addDeliveries(visibility, sample, 1)
 			}
 		}
-		b.ViewHosts = append(b.ViewHosts, HostReport{Host: view.Host, Shard: b.plan.Shards[0].Name, Latencies: latencies.getLatencies()})
+		b.ViewHosts = append(b.ViewHosts, HostReport{Host: view.machine, Shard: b.plan.Shards[0].Name, Latencies: latencies.getLatencies()})
 	}
 }
 

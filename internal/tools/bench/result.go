@@ -79,7 +79,8 @@ type sample struct {
 // viewResult covers a view task.
 type viewResult struct {
 	ShardIndex int
-	Host       string
+	// machine is not in the file. The report takes it from the plan.
+	machine string
 	// Series has an element for each view.
 	Series  []visibilitySeries
 	Digests []viewDigest

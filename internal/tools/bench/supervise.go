@@ -19,36 +19,49 @@ import (
 // pauseDuration is how long a stopped node stays stopped.
 const pauseDuration = 2 * time.Second
 
-// supervisionResult is what superviseNodes measured.
+// supervisionResult is what superviseMachines measured.
 type supervisionResult struct {
 	// The mean numbers of cores are nil on a system without procfs.
 	serverCores, stolenCores *float64
 	// signalTime is 0 if no signal was sent.
-	signalTime time.Duration
+	signalTime   time.Duration
+	slowMachines []string
 }
 
-// superviseNodes sends the signal, takes the profiles, and measures the use of the cores.
-func (o *LocalOptions) superviseNodes(ctx context.Context, cluster *devcluster.Cluster, clock runClock) (measured supervisionResult, err error) {
+// superviseMachines injects the faults, takes the profiles, and measures the use of the cores.
+func (r *localRun) superviseMachines(ctx context.Context, clock runClock) (measured supervisionResult, err error) {
 	if err := clock.waitUntil(ctx, 0); err != nil {
 		return measured, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, process := range cluster.Nodes {
-		if o.ProfileDirectory != "" {
-			group.Go(func() error { return saveProfile(ctx, process, o.Duration, o.ProfileDirectory) })
+	for _, process := range r.cluster.Nodes {
+		if r.ProfileDirectory != "" {
+			group.Go(func() error { return saveProfile(ctx, process, r.Duration, r.ProfileDirectory) })
 		}
 	}
-	if o.LeaderSignal != 0 || o.FollowerSignal != 0 {
+	if r.LeaderSignal != 0 || r.FollowerSignal != 0 {
 		group.Go(func() (err error) {
-			measured.signalTime, err = o.signalReplica(ctx, cluster, clock)
+			measured.signalTime, err = r.signalReplica(ctx, clock)
 			return err
+		})
+	}
+	if r.Slow.isEnabled() {
+		group.Go(func() error {
+			machines, err := r.selectSlowMachines(ctx, clock)
+			for _, machine := range machines {
+				measured.slowMachines = append(measured.slowMachines, machine.name)
+			}
+			if err != nil {
+				return err
+			}
+			return r.Slow.slowDownMachines(ctx, machines, clock, r.Duration)
 		})
 	}
 	firstStolenSeconds := readStolenSeconds()
 	// A node that is killed counts up to its last reading.
 	first, last := map[int]float64{}, map[int]float64{}
-	for at := time.Duration(0); at < o.Duration+pollInterval && clock.waitUntil(ctx, min(at, o.Duration)) == nil; at += pollInterval {
-		for _, process := range cluster.Nodes {
+	for at := time.Duration(0); at < r.Duration+pollInterval && clock.waitUntil(ctx, min(at, r.Duration)) == nil; at += pollInterval {
+		for _, process := range r.cluster.Nodes {
 			if pid := process.GetPID(); at == 0 {
 				readCPUSeconds(pid, first)
 			} else {
@@ -61,8 +74,8 @@ func (o *LocalOptions) superviseNodes(ctx context.Context, cluster *devcluster.C
 		seconds += last[pid] - first[pid]
 	}
 	if len(last) > 0 {
-		measured.serverCores = new(roundToHundredths(seconds / o.Duration.Seconds()))
-		measured.stolenCores = new(roundToHundredths((readStolenSeconds() - firstStolenSeconds) / o.Duration.Seconds()))
+		measured.serverCores = new(roundToHundredths(seconds / r.Duration.Seconds()))
+		measured.stolenCores = new(roundToHundredths((readStolenSeconds() - firstStolenSeconds) / r.Duration.Seconds()))
 	}
 	err = group.Wait()
 	return measured, err
@@ -87,18 +100,45 @@ func readCPUSeconds(pid int, seconds map[int]float64) {
 	}
 }
 
-func (o *LocalOptions) signalReplica(ctx context.Context, cluster *devcluster.Cluster, clock runClock) (signalTime time.Duration, _ error) {
-	if err := clock.waitUntil(ctx, o.Duration/2); err != nil {
+// selectSlowMachines waits until the machines are to become slow.
+func (r *localRun) selectSlowMachines(ctx context.Context, clock runClock) ([]*localMachine, error) {
+	if err := clock.waitUntil(ctx, r.Slow.StartTime); err != nil || r.Slow.Replica == "" {
+		return r.slowWorkers, err
+	}
+	leader, followers, err := r.findReplicas(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slowNode := leader
+	if r.Slow.Replica == slowFollower {
+		slowNode = followers[len(followers)-1]
+	}
+	r.slowNode.Store(slowNode)
+	return append(r.slowWorkers, r.nodes[slices.Index(r.cluster.Nodes, slowNode)]), nil
+}
+
+// findReplicas returns the nodes of the busiest shard. followers are in cyclic order after the leader.
+func (r *localRun) findReplicas(ctx context.Context) (leader *devcluster.Process, followers []*devcluster.Process, err error) {
+	if leader, err = r.cluster.FindLeader(ctx, r.busiestShard); err != nil {
+		return nil, nil, err
+	}
+	nodes := r.cluster.ListNodes(r.busiestShard.GetCountry())
+	index := slices.Index(nodes, leader)
+	return leader, slices.Concat(nodes[index+1:], nodes[:index]), nil
+}
+
+// signalReplica never selects the slow node as the follower.
+func (r *localRun) signalReplica(ctx context.Context, clock runClock) (signalTime time.Duration, _ error) {
+	if err := clock.waitUntil(ctx, r.Duration/2); err != nil {
 		return 0, err
 	}
-	leader, err := cluster.FindLeader(ctx, cluster.Shards[0])
+	target, followers, err := r.findReplicas(ctx)
 	if err != nil {
 		return 0, err
 	}
-	target, signal := leader, o.LeaderSignal
-	if o.FollowerSignal != 0 {
-		nodes := cluster.ListNodes(cluster.Shards[0].GetCountry())
-		target, signal = nodes[(slices.Index(nodes, leader)+1)%len(nodes)], o.FollowerSignal
+	signal := r.LeaderSignal
+	if r.FollowerSignal != 0 {
+		target, signal = followers[slices.IndexFunc(followers, func(follower *devcluster.Process) bool { return follower != r.slowNode.Load() })], r.FollowerSignal
 	}
 	signalTime = clock.getElapsed()
 	if err := target.Signal(signal); err != nil || signal != syscall.SIGSTOP {

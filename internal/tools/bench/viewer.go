@@ -53,7 +53,7 @@ type viewRunner struct {
 func newViewRunner(w *worker, task Task) *viewRunner {
 	return &viewRunner{
 		worker: w, task: task, shard: w.plan.Shards[task.ShardIndex],
-		instances: make([]viewInstance, task.Count), result: &viewResult{ShardIndex: task.ShardIndex, Host: w.plan.Workers[w.Index].Host, ColdReadLatency: histogram{}},
+		instances: make([]viewInstance, task.Count), result: &viewResult{ShardIndex: task.ShardIndex, ColdReadLatency: histogram{}},
 	}
 }
 

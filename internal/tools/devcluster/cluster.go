@@ -55,6 +55,8 @@ type Options struct {
 	FeatureLevel entry.FeatureLevel
 	// ServerCPUs pins every node to these CPUs.
 	ServerCPUs []int
+	// NodeHosts, if set, replaces the loopback address of each node, in the order of Nodes.
+	NodeHosts []string
 	// ConfigureNode, if set, may change each node's configuration before it is written. It can
 	// move ListenAddress, to put a proxy on the address that the registry lists.
 	ConfigureNode func(*node.Config)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -139,6 +140,12 @@ func (c *Cluster) allocateProcesses(countries []string) (err error) {
 	for _, process := range c.Nodes {
 		if process.MonitoringAddress, err = c.Ports.AllocateAddress(); err != nil {
 			return err
+		}
+	}
+	for index, host := range c.options.NodeHosts {
+		for _, address := range []*string{&c.Nodes[index].Address, &c.Nodes[index].MonitoringAddress} {
+			_, port, _ := net.SplitHostPort(*address)
+			*address = net.JoinHostPort(host, port)
 		}
 	}
 	return nil
