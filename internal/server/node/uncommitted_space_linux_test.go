@@ -142,28 +142,8 @@ func wipeLog(t *testing.T, node *testNode, timeout time.Duration) error {
 }
 
 func TestWipeOfTheLogUsesTheBallastForUncommittedEntries(t *testing.T) {
-	const freeBytes = 7 << 20
-	c := startNodeWithUncommittedEntries(t, freeBytes, "nl/ams")
-	if c == nil {
-		return
-	}
-	directory, result := c.nodes[0].config.DataDirectory, make(chan error, 1)
-	filler := filepath.Join(filepath.Dir(directory), "filler")
-	go func() { result <- wipeLog(t, c.nodes[0], waitTimeout) }()
-	for {
-		select {
-		case err := <-result:
-			testutil.RequireNoError(t, err)
-			return
-		case <-time.After(time.Second):
-		}
-		// A new spare file of the log can take the free space, which leads to the next test's case. The filler gives that back.
-		expectedBytes := int64(freeBytes)
-		if _, err := os.Stat(filepath.Join(directory, authorityBallastName)); errors.Is(err, os.ErrNotExist) {
-			expectedBytes += ballastBytes
-		}
-		missingBytes := max(expectedBytes-requireValue(fileutil.GetFreeBytes(directory))(t), 0)
-		testutil.RequireNoError(t, os.Truncate(filler, max(requireValue(os.Stat(filler))(t).Size()-missingBytes, 0)))
+	if c := startNodeWithUncommittedEntries(t, 7<<20, "nl/ams"); c != nil {
+		testutil.RequireNoError(t, wipeLog(t, c.nodes[0], waitTimeout))
 	}
 }
 
