@@ -116,3 +116,16 @@ I infer that several trees took the same member at once. A penalty ends after 30
 It is then overloaded again, which would explain why the same machines recurred. A member that was overloaded can now displace a relay only in the tree whose turn it is, by the replicas' clocks.
 The simulation shows the mechanism, with 18 of 40 views slow and one leaf that recovers. In three runs each, that view fed 32 or 33 children for about half a second without turns, and at most 8 with them.
 **The change is not measured on separate machines.** Turns for every unused member failed in the simulation: two of five slow relays were not replaced within 6 s.
+
+## Saturated relays among busy ones
+
+In the simulation, with every view verifying for 80% of its time, three views that could not keep up at all went on relaying. Four causes were removed:
+
+| Cause | Change |
+|---|---|
+| No load exceeds 1, so none exceeded 1.4 times a median above 0.71 | The threshold is at most halfway from the median to 1 |
+| A batch counted only when it ended, so a long one was reported as idle time | A report includes the current batch |
+| A sample spanned two checks, between which two to four reports arrive | It spans the reports' arrivals |
+| When the rate rose, the members that reported first led the median and counted as overloaded. They could then replace a relay only in their turn, every 9 s | The threshold also follows the median of the latest samples |
+
+This was not measured on separate machines.

@@ -252,3 +252,43 @@ writers 174: their 9 cores saturated the machine. [Their checks of heads](signat
 Three alternating runs of 20 s at 482ed18 met a busy host, which took 6.2 to 10.5 cores from the new commit's runs and 0.2 to 8.6 from the others. Visible p50 was 5,805, 1,583
 and 572 ms, against 22, 74 and 44 at 85b67b1. So a saturated machine still hurts this commit far more. One view there forwards all six stripes to the other eleven, which
 may be why; that was not tested.
+
+## Threads, again
+
+A separate process sent 900,000 prepared events of the benchmark's workload (3,200 signers, 1.44 million keys) at 40,000/s, in whole pages of 160. Each variant was a
+custody view with a relay, rows in shared memory, `GOMAXPROCS=4` and no AVX-512. All ran at the same time on 8 otherwise empty cores, and the last 400,000 events
+were measured. Equal binaries agree within 1%, while the level moves by a third from run to run. `perf` showed what Go's profiler omits: the runtime's monitor thread took 4.5%.
+
+| Change; each row includes those above it | µs an event | Context switches | Kept |
+|---|---|---|---|
+| Before | 18.0 | 28,800 | |
+| Rows in tmpfs grow by raw system calls, which do not wake the monitor thread | 16.8 | 17,900 | yes |
+| A slab grows by 1/32 of its size, not 1/256, and still by at most 64 KiB | 16.4 | 17,300 | yes |
+| One goroutine verifies up to 511 records, not 127 | 14.0 | 12,600 | yes |
+| `Next` verifies the pages on the goroutine that applies them | 13.8 | 10,300 | no: a relay and a deadline need a second path |
+| Without the previous row, `GOMAXPROCS=1` | 13.6 | 7,200 | no |
+
+A second run gave 15.5 and 12.6 µs for the first and the fourth row. By estimate, the fourth delays a page of 160 by 0.4 ms on an idle machine, and the third keeps up to 3% more memory.
+
+Those gains need four processors and pages of over 127 events. `chainlog bench` on one machine gives each of 8 views two processors, so it had never split a page. In two runs of
+`--rate 40000 --writers 3200 --shared-client --keys 1440000 --views 8` on stripes, four views ran 9733fbd's code and four ran the changed code, with the roles exchanged in the second run:
+
+| Run | Before, µs an event | After |
+|---|---|---|
+| 1 | 17.4, 15.9, 17.3, 17.3 | 16.4, 15.2, 16.6, 16.4 |
+| 2, under `perf` | 22.7, 22.4, 22.7, 22.4 | 21.5, 22.2, 19.9, 20.4 |
+
+That is 5 to 7% less, and part of it in the second run is less forwarding. Two pairs of whole runs gave 4.74 and 5.17 cores for the changed views, and 4.34 and 4.42 at c66c6c6, whose views
+were further behind (visible p50 75 and 54 ms, against 17 and 41) and so had longer batches. **The goal of 0.6 times c66c6c6 is missed.** What remains is signatures 28%, applying 25%, receiving stripes 14%,
+decoding and hashes 11%, the scheduler 8%, forwarding 4 to 8% and reads 3%.
+
+## The backlog of a starved view
+
+This change is only in 3ec91b88.
+
+On separate machines, the processes whose views fell seconds behind had 2.3 to 2.9 GB resident, against 1.3 elsewhere, and lost the most time to the hypervisor. The guess was that the first touch of that memory
+slowed them further, and that the garbage collector doubled it. Beyond 4 MiB, a queue now keeps pages compressed and outside the heap, and decodes each just before its verification.
+
+Four of the benchmark's views shared one core for 12 s at 40,000 events/s. Their private memory grew by 260, 246, 290 and 303 MB before, and by 254, 246, 244 and 235 MB after.
+**That is a tenth, where over half was expected.** While nearly every allocation stays in the queue, there is probably too little garbage to double the heap. A longer backlog, or a view that nearly keeps up,
+should gain more; neither was measured.

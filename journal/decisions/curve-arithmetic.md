@@ -98,3 +98,27 @@ A Writer checks each response on a new goroutine, whose stack grew by several do
 generator/avx2.go states the limb bounds, and the kernels are compared with big integers at those bounds. The differential test
 found no differing verdict in 6 million cases with AVX2 (`-seed 9000`) and 3 million with IFMA (`-seed 9100`), nor the fuzz
 target in 53,000 batches.
+
+## Four blocks, and prefetching a group ahead
+
+A key's large table now has four blocks of 8 teeth (48 KiB), and the wide base table two of 16 (6 MiB). That leaves 48 additions and 7 doublings, not 15.
+Each addition also prefetches the matching entries of the next group of eight, so only a call's first group waits for memory.
+These are µs an event of a whole live view with AVX2, by the paired method of [view-cost.md](../view-cost.md#threads-again).
+
+| Variant | First comparison | Second | With a backlog and one processor, mean of 2 | The same, mean of 6 |
+|---|---|---|---|---|
+| Before | 13.35 | 13.54, 13.45, 13.64 | 10.8 | 11.0 |
+| Four blocks | 13.52 | | 10.3 | |
+| Prefetching a group ahead | 13.27, 13.40 | | 10.1 | |
+| Both: chosen | 13.03, 12.90 | 13.21, 13.26, 13.31 | 8.9 | 10.2 |
+
+Equal binaries differ by up to 30% with a backlog, so only the live gain of 2 to 3% is certain. Larger tables alone gained nothing: half of a group's entries were then
+requested before its first addition. The cost is 80 MB for 3,200 signers, and about 0.5 s of CPU to build them, which 1.8 million events repay.
+
+These were counted, and not built:
+
+| Method | Additions or doublings a signature, where 55 remain |
+|---|---|
+| The batch equation over a backlog of 8,192 / 32,768 signatures of 3,200 keys, whose terms then merge | 52 / 39, of which 24 decode R. At 40,000/s it gains only once a view is about a second behind |
+| Affine additions that share an inversion | About 51, with exceptional cases |
+| Chaining the high parts of products in signed limbs | About 8% fewer vector operations, and another representation of stored points |

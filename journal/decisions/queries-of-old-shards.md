@@ -37,3 +37,28 @@ Still open: filters for local runs, searching only canonical keys where a shard 
 ## Old shards in benchmarks
 
 A node's `initial_log_age` backdates a new shard up to its first requested checkpoint, which then expires rows as a real day would. Shortening the retention would have measured another view.
+
+## The first call
+
+The index still does not arrive with a snapshot. Whether a key has an expired row in *another* shard is no function of one shard's log, so no attester of that shard can sign it.
+A set of all expired keys in each shard's state would be, and grows with the history. So the search stays, and costs less:
+
+| Change | Why |
+|---|---|
+| In a country that was never at feature level 1, only the canonical key is searched. | An SSCC has about ten spellings, and the unlisted ones took a second request. Admission, not the verifier, refuses them, so an upgraded country's shards keep the full search. |
+| A *survey* of 131,072 keys comes first, in requests of 2,048 hashes in ascending order. Only keys with an event outside their row, and their descendants, take the earlier path. | With 256 keys in a request, each hash loaded its own page of 128 postings in each run. |
+
+`BenchmarkQueriesOfOldShards` with 300,000 rows and as many expired ones in each of three shards, on 8 idle cores, without AVX-512 and with data in tmpfs. Two runs, the second under `perf`:
+
+| | Before, from the section above | Now |
+|---|---|---|
+| First `holdings` | Setup and two calls exceeded 150 s | 14.0 and 15.1 s |
+| Later `holdings`, p50 | | 47 and 52 ms |
+| `get` before any `holdings`, p50 | 4.8 ms | 2.0 and 1.8 ms |
+| `get` afterwards, p50 | | 0.54 ms |
+
+With ten times as many expired rows, one run took 34.7 s for the first `holdings` and 53 ms for later ones; `get` took 2.9 ms before them and 0.54 ms afterwards.
+The two changes were not measured apart, nor was an upgraded country. The target of 100 ms for the first call is still missed. The replicas' page lookups remain the largest cost in a profile.
+By their count, most are now those of the 90,000 keys with an expired row, which are too sparse to share pages.
+
+On two noisy cores at 8709d7a4, with 3 shards of 30,000 rows, the survey took the first `holdings` from 16.0 and 19.0 s to 2.5 and 2.8 s.

@@ -79,3 +79,15 @@ The runs of 18.7 and 17.4 s are those in which relays sent about 2 GB, against 5
 - A replica held its lock for requested checkpoints for a second after each attempt, even a follower that only redirected. Views that asked together lost 1 and 2 s. The pause now precedes a checkpoint, on the leader only.
 
 Wrong guess: that smaller snapshots would be enough. The view then idled for about 3.5 s while it waited, and paid for that threefold.
+
+## Views with less than a core
+
+With the same command, `--duration 28s` and the faster live path of `9733fbd`, two views with one core each served after 7.7 s. Six views on five cores served after 10.7 to 13.4 s.
+These are single runs. The attesters took 3.6 and 5.7 s, and the views were never idle: the load took 2.3 s of CPU time, and the live log the rest. The 44 s on separate machines had two or three views
+on four cores, beside a tunnel that takes about half a core for each. That fits a `u` of about 0.8, so the live path decides that case, and no step of the start was found waiting.
+
+One cost was avoidable. A view that had requested its snapshot loaded the previous payload part first. On a busy shard nearly every page has a row that changed since, so it then loaded the next
+part in full as well, and the first download competed with the views that were still catching up. It now waits for its own snapshot's part. That halves the payload bytes of such a start, about 1 GB a view
+by the chunk counts. Its effect on a start's time is not measured: over loopback the bytes cost little. The cost is that reads of cold keys go to the replicas for longer, and so a read that they keep waiting ends the wait.
+
+Not built: loading one requested snapshot without following the log, and then only the rows that a second one changes. At `u` = 0.8 the formula above gives about half the time, for a second pass of the attesters.
