@@ -21,6 +21,8 @@ const (
 	maxBatchBytes = 32 << 20
 	// batchSplitFactor divides the size of a batch that has failed.
 	batchSplitFactor = 8
+	// smallBatchRowCount is the size up to which a batch is as cheap as a single row. After one failure, its rows are fetched singly.
+	smallBatchRowCount = batchSplitFactor
 	// rowsPerCommit bounds the work for which a worker delays the tail.
 	rowsPerCommit = 64
 )
@@ -40,10 +42,10 @@ func (t *table) runRebuilds(ctx context.Context) {
 }
 
 // takeBatch returns the next rows of a worker whose last batch had previousSize, or none if the worker must end.
-// Batches may use a quarter of the cores, and further ones only if readers wait for them.
+// Large batches may use a quarter of the cores, and further ones only if readers wait for them.
 func (t *table) takeBatch(previousSize int) []*pendingRow {
 	q := &t.rebuilds
-	if previousSize > 1 {
+	if previousSize > smallBatchRowCount {
 		q.batchCount--
 	}
 	for _, keyHash := range t.hidden.takeRequested() {
@@ -51,17 +53,20 @@ func (t *table) takeBatch(previousSize int) []*pendingRow {
 			pending.isRequested, q.requested = true, append(q.requested, pending)
 		}
 	}
-	batch := takeRows(&q.requested)
-	if len(batch) == 0 && q.batchCount < max(runtime.GOMAXPROCS(0)/4, 1) {
-		batch = takeRows(&q.waiting)
+	batch := takeRows(nil, &q.requested, maxBatchRowCount)
+	if len(batch) != 0 {
+		// Otherwise a reader that asks for the rows in turn would cause one request for each row.
+		batch = takeRows(batch, &q.waiting, smallBatchRowCount)
+	} else if q.batchCount < max(runtime.GOMAXPROCS(0)/4, 1) {
+		batch = takeRows(nil, &q.waiting, maxBatchRowCount)
 	}
-	if len(batch) == 0 {
+	switch {
+	case len(batch) == 0:
 		q.workerCount--
-	} else if len(batch) > 1 {
+	case len(batch) > smallBatchRowCount:
 		q.batchCount++
-	}
-	if len(batch) == 1 {
-		// A single row is retried without a limit, so another worker must take the rest.
+	default:
+		// A single row is retried without a limit, and readers can request small batches for ever, so another worker must take the rest.
 		t.startWorkers(len(q.waiting) + len(q.requested))
 	}
 	return batch
@@ -82,9 +87,13 @@ func (t *table) commitSteps(rows []*pendingRow, isReduced map[*pendingRow]bool, 
 	t.changeRows(t.servedPosition, t.commitStaged)
 }
 
-// takeRows removes the rows of one batch from queue, with any that are obsolete or were taken from the other queue.
-func takeRows(queue *[]*pendingRow) (rows []*pendingRow) {
-	for limit := maxBatchRowCount; len(*queue) != 0; (*queue)[0], *queue = nil, (*queue)[1:] {
+// takeRows extends the batch rows from queue, to at most limit rows. It also removes from queue the rows that are
+// obsolete or were taken from the other queue.
+func takeRows(rows []*pendingRow, queue *[]*pendingRow, limit int) []*pendingRow {
+	for _, pending := range rows {
+		limit = min(limit, pending.maxBatchSize)
+	}
+	for ; len(*queue) != 0; (*queue)[0], *queue = nil, (*queue)[1:] {
 		if pending := (*queue)[0]; pending.isWaiting && pending.ctx.Err() == nil {
 			if limit = min(limit, pending.maxBatchSize); len(rows) >= limit {
 				break

@@ -54,7 +54,7 @@ type rebuildQueue struct {
 	tailBytes   int
 	workerCount int
 	workers     sync.WaitGroup
-	// batchCount is the number of workers that have several rows.
+	// batchCount is the number of workers that have over smallBatchRowCount rows.
 	batchCount int
 	// ctx ends the workers. It is nil before the first rebuild.
 	ctx    context.Context
