@@ -126,6 +126,21 @@ func TestQuietLogPreallocatesTwoSmallFiles(t *testing.T) {
 	})
 }
 
+func TestLogBelowItsReservePreallocatesNoFile(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		d := newMemoryDisk()
+		d.freeBytes = 4 * minFileSize
+		l, _, _ := openTestLog(t, d, Options{MarkerPath: newTestOptions(t).MarkerPath, ReserveBytes: 8 * minFileSize})
+		appendEach(t, l, "record")
+		synctest.Wait()
+		for name, file := range d.copyImage().files {
+			if len(file.cached) >= minFileSize {
+				t.Errorf("file %s has %d bytes, expected only its records", name, len(file.cached))
+			}
+		}
+	})
+}
+
 func TestAppendsDuringStalledSyncShareTheNextSync(t *testing.T) {
 	testutil.RunBubble(t, func(t *testing.T) {
 		d := newMemoryDisk()

@@ -83,7 +83,8 @@ func (s *scanner) compareMarker() MarkerState {
 
 type marker struct{ mapping []byte }
 
-// createMarker atomically replaces the marker at path with one that names the batch last.
+// createMarker atomically replaces the marker at path with one that names the batch last. On a full tmpfs
+// it removes the marker and returns nil, so that the next start counts as a reboot.
 func createMarker(path string, logID uint64, last batchHeader) (*marker, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
@@ -92,7 +93,9 @@ func createMarker(path string, logID uint64, last batchHeader) (*marker, error) 
 	for _, field := range []uint64{last.token, last.batchNumber, logID} {
 		content = binary.NativeEndian.AppendUint64(content, field)
 	}
-	if err := fileutil.WriteFile(path, content, 0o600); err != nil {
+	if err := fileutil.WriteFile(path, content, 0o600); fileutil.IsSpaceError(err) {
+		return nil, os.RemoveAll(path)
+	} else if err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)

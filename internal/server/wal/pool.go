@@ -138,12 +138,13 @@ func (p *filePool) reportFailure(err error) {
 	}
 }
 
-// createSpare adds a file that takes size bytes. On a full disk it pauses and adds none.
+// createSpare adds a file that takes size bytes. Below the reserve it allocates no blocks ahead, since the
+// rewrites of a wipe count on all of the free space. On a full disk it pauses and adds none.
 func (p *filePool) createSpare(size int64) error {
 	p.lastName.number++
 	spare := &logFile{name: p.lastName, size: size}
 	handle, err := p.log.disk.openFile(spare.name.String())
-	if err == nil && size <= maxZeroedFileSize {
+	if err == nil && size <= maxZeroedFileSize && p.log.CheckSpace() == nil {
 		if err = writeZeros(handle, size); err != nil {
 			_ = handle.Close()
 			if err := p.log.disk.removeFile(spare.name.String()); err != nil {
