@@ -3,6 +3,7 @@ package provision
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
@@ -61,10 +62,11 @@ func CheckPlacement(members []entry.Node) error {
 
 func getDomainLimit(replicaCount int) int { return max(1, (replicaCount-1)/2) }
 
+// countInDomain ignores case and surrounding white space, which registries of every release may hold.
 func countInDomain(nodes []entry.Node, failureDomain string) int {
 	count := 0
 	for _, node := range nodes {
-		if node.FailureDomain == failureDomain {
+		if strings.EqualFold(strings.TrimSpace(node.FailureDomain), strings.TrimSpace(failureDomain)) {
 			count++
 		}
 	}

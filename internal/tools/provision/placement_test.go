@@ -47,6 +47,18 @@ func TestPlacementSurvivesTheLossOfAnyFailureDomain(t *testing.T) {
 	})
 }
 
+func TestRespelledFailureDomainsCountAsOne(t *testing.T) {
+	for _, respelled := range []string{"Site-A", "site-a "} {
+		members := []entry.Node{{FailureDomain: "site-a"}, {FailureDomain: respelled}, {FailureDomain: "site-b"}}
+		if err := CheckPlacement(members); entry.GetCode(err) != entry.CodeUnsafeChange {
+			t.Errorf("the placement with %q gave %v, expected %s", respelled, err, entry.CodeUnsafeChange)
+		}
+	}
+	if err := (NodeSpec{Name: "nl-1", Address: " 10.0.1.5:7400", FailureDomain: "site-a"}).Validate(); err == nil {
+		t.Error("an address with a leading space is valid")
+	}
+}
+
 func TestPlacementSpreadsReplicasEvenly(t *testing.T) {
 	placer := Placer{ReplicaCounts: map[uint16]int{}}
 	for index := range 9 {

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
@@ -68,12 +70,12 @@ func (spec NodeSpec) Validate() error {
 	if !nodeNamePattern.MatchString(spec.Name) {
 		return newConfigurationError("node name %q is not 1 to 63 letters, digits, hyphens and underscores", spec.Name)
 	}
-	if spec.FailureDomain == "" {
+	if strings.TrimSpace(spec.FailureDomain) == "" {
 		return newConfigurationError("node %s has no failure domain; name its site or rack", spec.Name)
 	}
 	for _, address := range []string{spec.Address, cmp.Or(spec.ListenAddress, spec.Address), cmp.Or(spec.MonitoringAddress, spec.Address)} {
 		_, port, _ := net.SplitHostPort(address)
-		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || strings.ContainsFunc(address, unicode.IsSpace) {
 			return newConfigurationError("address %q of node %s is not a host and port, such as 10.0.1.5:7400", address, spec.Name)
 		}
 	}

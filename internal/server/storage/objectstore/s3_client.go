@@ -3,12 +3,9 @@ package objectstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -17,16 +14,40 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// ErrNoKey means that the address of a bucket is well-formed, and this process has no key for it.
-var ErrNoKey = errors.New("S3 needs a key")
-
 func openS3(address *url.URL) (Bucket, error) {
+	transport, err := newS3Transport(address.Query().Get("proxy"))
+	if err != nil {
+		return nil, err
+	}
+	return newS3Bucket(address, transport)
+}
+
+// newS3Transport returns a transport that uses the proxy at proxyURL, or none if that is empty.
+func newS3Transport(proxyURL string) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(true)
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = MaxConcurrentRequestCount, MaxConcurrentRequestCount
-	return newS3Bucket(address, transport)
+	// The library takes a proxy from the environment, which would get the records without a trace in the configuration.
+	transport.Proxy = nil
+	if proxyURL != "" {
+		proxy, err := parseServerURL("proxy", proxyURL)
+		if err != nil {
+			return nil, err
+		}
+		transport.Proxy = http.ProxyURL(proxy)
+	}
+	return transport, nil
+}
+
+// parseServerURL parses the value text of a store's parameter name.
+func parseServerURL(name, text string) (*url.URL, error) {
+	server, err := url.Parse(text)
+	if err != nil || server.Scheme != "https" && server.Scheme != "http" || server.Scheme+"://"+server.Host != strings.TrimSuffix(text, "/") || server.Host == "" {
+		return nil, fmt.Errorf("the parameter %s of the store's URL is not https://HOST[:PORT] or http://HOST[:PORT]; it takes no path or credentials", name)
+	}
+	return server, nil
 }
 
 func newS3Bucket(address *url.URL, transport http.RoundTripper) (Bucket, error) {
@@ -36,12 +57,16 @@ func newS3Bucket(address *url.URL, transport http.RoundTripper) (Bucket, error) 
 	query.Del("profile")
 	query.Del("region")
 	query.Del("endpoint")
+	query.Del("proxy")
 	if deletion == "permanent" {
 		query.Del("deletion")
 	}
-	endpoint, err := url.Parse(cmp.Or(endpointText, "https://s3."+region+".amazonaws.com"))
-	if err != nil || address.Host == "" || len(query) > 0 || region+endpointText == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
-		return nil, fmt.Errorf("%q is not s3://BUCKET/PREFIX with region=REGION, endpoint=https://HOST or both, and optionally profile=PROFILE and deletion=permanent", address)
+	if address.Host == "" || len(query) > 0 || region+endpointText == "" {
+		return nil, fmt.Errorf("%q is not s3://BUCKET/PREFIX with region=REGION, endpoint=https://HOST or both, and optionally profile=PROFILE, proxy=http://HOST and deletion=permanent", address)
+	}
+	endpoint, err := parseServerURL("endpoint", cmp.Or(endpointText, "https://s3."+region+".amazonaws.com"))
+	if err != nil {
+		return nil, err
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.New(key), Secure: endpoint.Scheme == "https", MaxRetries: 3,
@@ -82,33 +107,4 @@ func checkHost(target *url.URL, host, bucket string) error {
 		return fmt.Errorf("requests would go to %s in place of %s; the region is unknown, or is not that of the endpoint", name, host)
 	}
 	return nil
-}
-
-// requiredKey is a credentials.Provider that fails where credentials.Chain would continue anonymously.
-// It reads the shared credentials file for each request, so a new key needs no restart.
-type requiredKey struct {
-	// profile, unless empty, is the section of that file to use in place of the environment.
-	profile string
-}
-
-func (*requiredKey) IsExpired() bool { return true }
-
-func (k *requiredKey) Retrieve() (credentials.Value, error) { return k.RetrieveWithCredContext(nil) }
-
-func (k *requiredKey) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
-	key, err := new(credentials.EnvAWS).RetrieveWithCredContext(credentialContext)
-	path := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(os.Getenv("HOME"), ".aws", "credentials"))
-	if k.profile != "" || key.AccessKeyID == "" && key.SecretAccessKey == "" {
-		key, err = (&credentials.FileAWSCredentials{Filename: path, Profile: k.profile}).RetrieveWithCredContext(credentialContext)
-	}
-	if err == nil && (key.AccessKeyID == "" || key.SecretAccessKey == "") {
-		err = errors.New("the key lacks its ID or its secret")
-	}
-	if err != nil && k.profile != "" {
-		return key, fmt.Errorf("%w in profile %q of %s: %w", ErrNoKey, k.profile, path, err)
-	}
-	if err != nil {
-		return key, fmt.Errorf("%w in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in %s: %w", ErrNoKey, path, err)
-	}
-	return key, nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,10 +40,12 @@ func TestOnlyTheConfiguredHostGetsRequests(t *testing.T) {
 	setEnvironmentKey(t, "test-key", "test-secret")
 	for query, expectedHost := range map[string]string{
 		"region=eu-west-1": "bucket.s3.eu-west-1.amazonaws.com",
-		"endpoint=https://s3.eu-central-1.amazonaws.com":        "bucket.s3.eu-central-1.amazonaws.com",
-		"endpoint=https://s3.dualstack.eu-west-1.amazonaws.com": "bucket.s3.dualstack.eu-west-1.amazonaws.com",
-		"endpoint=https://store.invalid:9000&region=nl":         "store.invalid:9000",
-		"region=eu-west-99": "",
+		"endpoint=https://s3.eu-central-1.amazonaws.com":                  "bucket.s3.eu-central-1.amazonaws.com",
+		"endpoint=https://s3.dualstack.eu-west-1.amazonaws.com":           "bucket.s3.dualstack.eu-west-1.amazonaws.com",
+		"endpoint=https://store.invalid:9000&region=nl":                   "store.invalid:9000",
+		"endpoint=https://store.invalid/":                                 "store.invalid",
+		"endpoint=https://store.invalid/gateway":                          "",
+		"region=eu-west-99":                                               "",
 		"endpoint=https://s3.eu-central-1.amazonaws.com&region=us-west-2": "",
 	} {
 		var host string
@@ -79,6 +82,46 @@ func TestNoRequestIsAnonymous(t *testing.T) {
 	testutil.RequireNoError(t, os.Remove(path))
 	if err := bucket.PutMarker(t.Context(), "a/object", []byte{1}); err == nil || len(authorizations) != 1 || !strings.Contains(authorizations[0], "second") {
 		t.Errorf("the upload without a key returned %v, and the requests were %q; expected one with the second key", err, authorizations)
+	}
+}
+
+func TestOnlyAProxyInTheURLGetsRequests(t *testing.T) {
+	setEnvironmentKey(t, "test-key", "test-secret")
+	var requestCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
+	defer proxy.Close()
+	// net/http exempts loopback addresses from the environment's proxy, and reads the environment only once.
+	if transport := testutil.Must(newS3Transport("")); transport.Proxy != nil {
+		t.Error("a store without the parameter proxy selects a proxy")
+	}
+	bucket := testutil.Must(Open("s3://bucket/archive?endpoint=http://store.invalid&proxy=" + proxy.URL))
+	testutil.RequireNoError(t, bucket.PutMarker(t.Context(), "a/object", []byte{1}))
+	if count := requestCount.Load(); count != 1 {
+		t.Errorf("the proxy got %d requests, expected 1", count)
+	}
+	if _, err := Open("s3://bucket/archive?region=eu-west-1&proxy=http://user:password@proxy.invalid"); err == nil || strings.Contains(err.Error(), "password") {
+		t.Errorf("a proxy with credentials gave the error %v, expected a refusal that omits them", err)
+	}
+}
+
+func TestCredentialProcessRunsOnlyForANewKey(t *testing.T) {
+	setEnvironmentKey(t, "", "")
+	for expiration, expectedRunCount := range map[string]int{"2999-01-01T00:00:00Z": 1, "0001-01-01T00:00:00Z": 1, "2001-01-01T00:00:00Z": 4} {
+		directory := t.TempDir()
+		path, script, runLog := filepath.Join(directory, "credentials"), filepath.Join(directory, "print-key"), filepath.Join(directory, "runs")
+		t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
+		key := `{"Version":1,"AccessKeyId":"id","SecretAccessKey":"secret","Expiration":"` + expiration + `"}`
+		testutil.RequireNoError(t, os.WriteFile(script, []byte("echo >>"+runLog+"\necho '"+key+"'\n"), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("[default]\ncredential_process = sh "+script+"\n"), 0o600))
+		provider := &requiredKey{}
+		for range 4 {
+			if value := testutil.Must(provider.Retrieve()); value.AccessKeyID != "id" {
+				t.Fatalf("the key's ID is %q, expected id", value.AccessKeyID)
+			}
+		}
+		if runCount := len(testutil.Must(os.ReadFile(runLog))); runCount != expectedRunCount {
+			t.Errorf("with the expiration %s the program ran %d times, expected %d", expiration, runCount, expectedRunCount)
+		}
 	}
 }
 
