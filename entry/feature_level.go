@@ -14,9 +14,11 @@ const (
 	FeatureLevelPrunedCreator
 	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
 	FeatureLevelProvedFacts
+	// FeatureLevelCustodyControls adds what journal/decisions/feature-level-5.md allocates.
+	FeatureLevelCustodyControls
 
 	// LatestFeatureLevel is the highest level that this program supports.
-	LatestFeatureLevel = FeatureLevelProvedFacts
+	LatestFeatureLevel = FeatureLevelCustodyControls
 )
 
 // SetFeatureLevel raises the country's feature level.

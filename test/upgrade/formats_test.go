@@ -32,9 +32,9 @@ func (r release) listStoredFormats() []storedFormat {
 	withConfig := func(arguments ...string) []string { return append(arguments, "--config", r.ConfigPath) }
 	receiptPaths := testutil.Must(filepath.Glob(r.getPath("new-receipts", "*")))
 	return []storedFormat{
-		{"write-ahead log", serve, filepath.Join(node.DataDirectory, "storage"), "has format version 4", []string{level3Release}},
-		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 4", nil},
-		{"registry", serve, "", "zz.registry-copy/state has format version 4", []string{firstRelease, previousRelease, latestRelease}},
+		{"write-ahead log", serve, filepath.Join(node.DataDirectory, "storage"), "has format version 5", []string{level3Release}},
+		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 5", nil},
+		{"registry", serve, "", "zz.registry-copy/state has format version 5", []string{firstRelease, previousRelease, latestRelease}},
 		{"updated backup", []string{"fsck", "--backup", r.getPath("backup")}, "", versionCode, nil},
 		{"new backup", []string{"fsck", "--backup", r.getPath("new-backup")}, "", versionCode, nil},
 		{"export", withConfig("audit", "--export", r.getPath("export")), "", versionCode, nil},

@@ -45,7 +45,7 @@ func TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore(t *testing.T) {
 	restore := []string{"restore", "--from-store", testutil.Must(node.LoadConfig(configPath)).ObjectStore, "--config", configPath}
 	for _, earlier := range []string{executable, buildRelease(t, latestRelease)} {
 		testutil.RequireNoError(t, process.Wipe())
-		requireRefusal(t, "needs-feature-level-4", earlier, restore...)
+		requireRefusal(t, "needs-feature-level-5", earlier, restore...)
 	}
 	testutil.RequireNoError(t, process.Wipe())
 	if result := harness.Run(t, "", restore...).RequireExitCode(t, 0); !strings.Contains(result.Stdout, "nl/ams") {

@@ -24,7 +24,7 @@ export const bytesSchema = z
 export const positionSchema = z.int().nonnegative().transform(BigInt);
 
 /** The highest feature level that this library supports. */
-export const MAX_FEATURE_LEVEL = 4;
+export const MAX_FEATURE_LEVEL = 5;
 
 /** A `record` of a proof file or an export. */
 export const recordSchema = z.strictObject({

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// formatVersion 3 has the layout of version 1. Its storage may hold records and files that an earlier release takes for damage.
-	formatVersion = 3
+	// formatVersion 4 has the layout of version 1. Its storage may hold records and files that an earlier release takes for damage.
+	formatVersion = 4
 
 	manifestName     = "backup.json"
 	storageDirectory = "storage"

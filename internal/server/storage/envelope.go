@@ -14,8 +14,8 @@ const (
 	// formatVersion is the version of every other file that this package writes.
 	formatVersion = 1
 	// stateVersion is that of a state file, and so covers its shard's directory. Version 2 added evicted positions.
-	// Version 3 added packed checkpoint states, and records of feature levels 2 and 3. Version 4 added those of level 4.
-	stateVersion = 4
+	// Version 3 added packed checkpoint states, and records of feature levels 2 and 3. Versions 4 and 5 added those of their levels.
+	stateVersion = 5
 )
 
 // Each type of file starts with its own magic string.

@@ -18,10 +18,10 @@ import (
 //
 // All versions have one layout. The version rises whenever an earlier program would judge a logged entry
 // differently, and so replay the log into another chain: 2 for conditions, 3 for conditions on several
-// spellings, and 4 for feature levels 2 to 4.
+// spellings, 4 for feature levels 2 to 4, and 5 for level 5.
 const (
 	minFormatVersion = 1
-	formatVersion    = 4
+	formatVersion    = 5
 	blockSize        = 4096
 	batchHeaderSize  = 80
 	recordHeaderSize = 12

@@ -27,6 +27,9 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 	entry.FeatureLevelProvedFacts: {
 		"a faulty leader can neither omit a revocation from a new port nor end a grant by a backfill entry",
 	},
+	entry.FeatureLevelCustodyControls: {
+		"nodes refuse clients and views that would misread the entries of level 5",
+	},
 }
 
 // UpgradeStatus is a country's feature level, and what its nodes and clients support.

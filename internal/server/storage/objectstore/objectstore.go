@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // requestTimeout bounds a request that transfers at most a few megabytes.
@@ -126,16 +128,23 @@ func DeriveCountryURL(address, country string) string {
 	return joined
 }
 
-const (
-	countryPrefix = "country/"
-	// levelMarker precedes an owner at entry.FeatureLevelProvedFacts. Earlier releases would take the genesis of its
-	// ports for damage. They refuse a store that has any marker under countryPrefix besides their country's.
-	levelMarker = countryPrefix + "needs-feature-level-4"
-)
+const countryPrefix = "country/"
 
-// isCountryMarker reports whether name is that of an object which Claim creates.
+// getLevelMarker returns the name of the object that precedes an owner at level, from entry.FeatureLevelProvedFacts on.
+// A program below level would take that level's records for damage. It does not know the marker, so it refuses the
+// store as another country's.
+func getLevelMarker(level entry.FeatureLevel) string {
+	return fmt.Sprintf("%sneeds-feature-level-%d", countryPrefix, level)
+}
+
+// isCountryMarker reports whether name is under countryPrefix, and is not the marker of a level that this program supports.
 func isCountryMarker(name string) bool {
-	return strings.HasPrefix(name, countryPrefix) && name != levelMarker
+	for level := entry.FeatureLevelProvedFacts; level <= entry.LatestFeatureLevel; level++ {
+		if name == getLevelMarker(level) {
+			return false
+		}
+	}
+	return strings.HasPrefix(name, countryPrefix)
 }
 
 // ErrUnclaimed means that a bucket has no marker of a country.

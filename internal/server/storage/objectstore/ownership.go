@@ -131,7 +131,7 @@ func (o Ownership) ShowsLossOf(previous Ownership) bool {
 func (o Ownership) TransferTo(ctx context.Context, bucket Bucket, owner Owner) (Ownership, error) {
 	content, err := json.Marshal(ownerRecord{Owner: owner, Nonce: rand.Text()})
 	if err == nil && owner.FeatureLevel >= entry.FeatureLevelProvedFacts {
-		err = bucket.PutMarker(ctx, levelMarker, nil)
+		err = bucket.PutMarker(ctx, getLevelMarker(owner.FeatureLevel), nil)
 	}
 	if err == nil {
 		err = bucket.Create(ctx, getOwnerName(o.scope, o.sequence+1), appendChecksum(bytes.TrimSuffix(content, []byte("}"))))

@@ -74,3 +74,15 @@ func TestLevelMarkerNeitherClaimsNorCreatesAStore(t *testing.T) {
 		t.Errorf("the check of a store with only the level's marker returned %v", err)
 	}
 }
+
+func TestStoreWithTheMarkerOfAnUnknownLevelIsRefused(t *testing.T) {
+	ctx, bucket := t.Context(), testutil.Must(Open("file://"+t.TempDir()))
+	testutil.RequireNoError(t, Claim(ctx, bucket, "nl"))
+	ownership := Ownership{scope: "registry"}
+	for level := entry.FeatureLevelProvedFacts; level <= entry.LatestFeatureLevel+1; level++ {
+		ownership = testutil.Must(ownership.TransferTo(ctx, bucket, Owner{FeatureLevel: level}))
+		if err := CheckCountry(ctx, bucket, "nl"); (err != nil) != (level > entry.LatestFeatureLevel) {
+			t.Errorf("the check of a store whose owner is at level %d returned %v", level, err)
+		}
+	}
+}
