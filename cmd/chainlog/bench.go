@@ -20,6 +20,7 @@ import (
 
 // addWorkloadFlags declares the flags that `bench` and `bench plan` share.
 func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
+	flags.String("workload", "default", "`NAME` default, or production: EPCIS events, conditions, and split shards that have their rows and are two days old")
 	flags.IntVar(&options.ShardCount, "shard-count", 1, "`N` shards, with Zipf-distributed load")
 	flags.IntVar(&options.ReplicaCount, "replica-count", provision.DefaultReplicaCount, "`N` replicas of each shard")
 	flags.IntVar(&options.Writers, "writers", 200, "`N` writers; those on one connection share its key")
@@ -48,11 +49,22 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 }
 
 // completeWorkload fills in the defaults that depend on other flags.
-func (app *application) completeWorkload(flags *pflag.FlagSet, options *bench.LocalOptions) {
+func (app *application) completeWorkload(flags *pflag.FlagSet, options *bench.LocalOptions) error {
+	name := flags.Lookup("workload").Value.String()
+	if options.IsProduction = name == "production"; !options.IsProduction && name != "default" {
+		return newUsageError("--workload is %q; expected default or production", name)
+	}
 	if !flags.Changed("writers") {
 		options.Writers = max(options.Writers, options.Connections)
 	}
+	if options.IsProduction && !flags.Changed("log-age") {
+		options.LogAge = bench.ProductionLogAge
+	}
+	if options.IsProduction && !flags.Changed("history-factor") {
+		options.HistoryFactor = 1
+	}
 	options.Connections, options.Timeout = min(cmp.Or(options.Connections, options.Writers), options.Writers), app.timeout
+	return nil
 }
 
 func newBenchCommand(app *application) *cobra.Command {
@@ -69,6 +81,7 @@ Latency counts from an event's scheduled time; a refusal or timeout counts as in
 --json prints as null. Afterwards every receipt is compared with the log, and the views' digests
 with each other. A violation gives exit code 5.`,
 		Example: `  chainlog bench --rate 40000 --writers 2000
+  chainlog bench --workload production --rate 40000 --writers 3200 --keys 1440000
   chainlog bench --rate 0 --shared-client --connections 12 --views 0 --payload-bytes 512 --server-cpus 0-11
   chainlog bench --rate 40000 --leader-signal STOP
   chainlog bench --rate 40000 --views 9 --view-machines 9 --slow-views 0.33 --slow-link-mbit 800`,
@@ -77,7 +90,9 @@ with each other. A violation gives exit code 5.`,
 			if options.Slow.LinkMegabits > 0 && !isInNamespace {
 				return executeInNetworkNamespace()
 			}
-			app.completeWorkload(command.Flags(), &options)
+			if err := app.completeWorkload(command.Flags(), &options); err != nil {
+				return err
+			}
 			options.ConfigPath, options.KeyFile = app.configFlag, app.keyFile
 			if !command.Flags().Changed("shard-count") {
 				options.ShardCount = options.CountryCount

@@ -26,7 +26,9 @@ Copy DIRECTORY to every host, start each printed node there with 'chainlog serve
 		Example: `  chainlog bench plan hosts.json run --shard-count 200 --rate 250000 --writers 20000 --views 3000`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			app.completeWorkload(command.Flags(), &options)
+			if err := app.completeWorkload(command.Flags(), &options); err != nil {
+				return err
+			}
 			var topology bench.Topology
 			if err := provision.ReadTopologyFile(arguments[0], &topology); err != nil {
 				return asUsageError(err)

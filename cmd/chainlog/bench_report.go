@@ -72,6 +72,10 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 	if report.CheckedReadCount+report.ReadErrorCount > 0 {
 		app.printText("reads of own events: p99 %s ms; %d checked, %d errors", formatMilliseconds(report.ReadP99), report.CheckedReadCount, report.ReadErrorCount)
 	}
+	if conditions := report.Conditions; conditions != nil {
+		app.printText("conditions: ack p50 %s ms, p99 %s ms; %d saved, %d condition_failed, %d errors",
+			formatMilliseconds(conditions.AckP50), formatMilliseconds(conditions.AckP99), conditions.SavedCount, conditions.FailedCount, conditions.ErrorCount)
+	}
 	if report.SharedClient {
 		app.printText("shared client: the writers cost less than real ones")
 	}

@@ -69,8 +69,29 @@ func TestBenchLoadsExistingCluster(t *testing.T) {
 	}
 }
 
+func TestBenchChecksTheConditionsOfTheProductionWorkload(t *testing.T) {
+	t.Parallel()
+	// So few keys make some conditions fail.
+	report := decodeCheckedReport(t, runBench(t, "--workload", "production", "--keys", "40", "--shard-count", "2", "--views", "4"), 4)
+	if conditions := report.Conditions; conditions == nil || conditions.SavedCount+conditions.FailedCount == 0 || conditions.AckP99 == nil {
+		t.Fatalf("got conditions %+v, expected answers and no error", conditions)
+	}
+}
+
 func TestBenchRunsPlanFromTopology(t *testing.T) {
 	t.Parallel()
+	runPlanFromTopology(t)
+}
+
+func TestBenchRunsProductionPlanFromTopology(t *testing.T) {
+	t.Parallel()
+	if report := runPlanFromTopology(t, "--workload=production", "--keys=100"); report.Conditions == nil {
+		t.Fatalf("got %+v, expected a report of the conditions", report)
+	}
+}
+
+func runPlanFromTopology(t *testing.T, planArguments ...string) bench.Report {
+	t.Helper()
 	// The port's UDP side is the reference clock, so the allocator's own UDP reservation must end.
 	var ports devcluster.PortAllocator
 	address, err := ports.AllocateAddress()
@@ -88,8 +109,10 @@ func TestBenchRunsPlanFromTopology(t *testing.T) {
 	if err := os.WriteFile(topologyPath, topology, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	planned := harness.DecodeLine[bench.PlannedNode](t, harness.Run(t, "", "bench", "plan", topologyPath, planDirectory, "--json", "--timeout", harness.Timeout.String(),
-		"--replica-count", "1", "--rate", "100", "--writers", "2", "--warmup", "15s", "--duration", "1s").RequireExitCode(t, 0))
+	planned := harness.DecodeLine[bench.PlannedNode](t, harness.Run(t, "", append([]string{
+		"bench", "plan", topologyPath, planDirectory, "--json", "--timeout", harness.Timeout.String(),
+		"--replica-count", "1", "--rate", "100", "--writers", "2", "--warmup", "15s", "--duration", "1s",
+	}, planArguments...)...).RequireExitCode(t, 0))
 	node := &devcluster.Process{
 		Name: planned.Name, LogFile: filepath.Join(directory, "node.log"),
 		Command: []string{harness.GetExecutable(t), "serve", "--config", filepath.Join(planned.Directory, "node.json")},
@@ -100,7 +123,7 @@ func TestBenchRunsPlanFromTopology(t *testing.T) {
 	}
 	harness.Run(t, "", "bench", "host", planDirectory, host, "--start-time", time.Now().Format(time.RFC3339),
 		"--output-directory", directory, "--cache-directory", directory).RequireExitCode(t, 0)
-	decodeCheckedReport(t, harness.Run(t, "", "bench", "report", planDirectory, directory, "--json"), 2)
+	return decodeCheckedReport(t, harness.Run(t, "", "bench", "report", planDirectory, directory, "--json"), 2)
 }
 
 func TestBenchTracesStagesAndUploadsABacklog(t *testing.T) {

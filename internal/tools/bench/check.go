@@ -23,7 +23,9 @@ type logCheck struct {
 	unknownCounts map[uint64]int
 	// erasedAllowance is the number of those that an erased entry, whose content is gone, may still match.
 	erasedAllowance int
-	result          *writerResult
+	// conditions is nil unless the task appended with conditions.
+	conditions *conditionCheck
+	result     *writerResult
 }
 
 func (r *writerRunner) newLogCheck(attempts []attempt) *logCheck {
@@ -36,6 +38,9 @@ func (r *writerRunner) newLogCheck(attempts []attempt) *logCheck {
 			check.unknownCounts[attempt.fingerprint]++
 			check.erasedAllowance++
 		}
+	}
+	if r.keyPositions != nil {
+		check.conditions = r.newConditionCheck(attempts)
 	}
 	check.receipts = slices.DeleteFunc(attempts, func(attempt attempt) bool { return attempt.failure != "" })
 	slices.SortFunc(check.receipts, func(a, b attempt) int { return cmp.Compare(a.position, b.position) })
@@ -59,9 +64,14 @@ func (c *logCheck) checkRecord(record *client.Record) {
 		receipt := c.receipts[0]
 		if !isOwn || isMatched || receipt.position != record.Position || receipt.chainHash != record.ChainHash || (!isErased && receipt.fingerprint != fingerprint) {
 			c.result.Violations.add("%s position %d does not hold the entry of its receipt, with chain hash %s", c.shard, receipt.position, receipt.chainHash)
+		} else if receipt.condition != nil {
+			c.conditions.checkSavedCondition(receipt.condition, record.Position)
 		}
 		isMatched = true
 		c.result.CheckedCount++
+	}
+	if c.conditions != nil {
+		c.conditions.applyRecord(record)
 	}
 	switch {
 	case !isOwn || isMatched:
@@ -78,6 +88,9 @@ func (c *logCheck) checkRecord(record *client.Record) {
 func (c *logCheck) checkEnd() {
 	for _, receipt := range c.receipts {
 		c.result.Violations.add("%s position %d has a receipt but is not in the log", c.shard, receipt.position)
+	}
+	if c.conditions != nil {
+		c.conditions.checkEnd()
 	}
 }
 

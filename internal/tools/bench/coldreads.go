@@ -22,7 +22,7 @@ func (r *viewRunner) readColdKeys(ctx context.Context, index int) {
 	start := r.clock.getElapsed()
 	for at := start; at < min(start+coldReadDuration, r.plan.Duration) && r.clock.waitUntil(ctx, at) == nil; at += coldReadInterval {
 		reads.Go(func() {
-			key := string(appendKey(nil, rand.Uint64N(uint64(r.shard.Keys))))
+			key := string(r.plan.getKey(rand.Uint64N(uint64(r.shard.Keys))))
 			shipment, _, err := custody.GetShipment(ctx, r.instances[index].view, r.shard.Name, key, 0)
 			latency := r.clock.getElapsed() - at
 			if err != nil {

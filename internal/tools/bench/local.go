@@ -74,7 +74,7 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 		if err := run.startCluster(ctx); err != nil {
 			return nil, err
 		}
-		plan = newPlan(options.Workload, run.cluster.Shards)
+		plan = newPlan(options.Workload, options.listPorts())
 		plan.ConfigPath, plan.IsTemporary = run.cluster.ConfigPath, true
 	} else if plan, err = options.planExistingCluster(ctx); err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (o *LocalOptions) validate() error {
 	case o.ConfigPath != "" && (o.LeaderSignal != 0 || o.FollowerSignal != 0 || o.ServerCPUs != nil || o.ProfileDirectory != ""):
 		return entry.Errorf(entry.CodeInvalidArgument, "signals, server CPUs and profiles need the temporary cluster; leave out the configuration file")
 	case o.ConfigPath != "" && o.LogAge != 0:
-		return entry.Errorf(entry.CodeInvalidArgument, "a log age needs the temporary cluster; leave out the configuration file")
+		return entry.Errorf(entry.CodeInvalidArgument, "a log age, and so the production workload, needs the temporary cluster; leave out the configuration file")
 	case o.ConfigPath != "" && o.Retention != 0:
 		return entry.Errorf(entry.CodeInvalidArgument, "a retention changes the custody view's snapshots, so it needs the temporary cluster; leave out the configuration file")
 	case o.ViewMachineCount < 0 || o.ViewMachineCount > o.Views:
@@ -133,6 +133,10 @@ func (o *LocalOptions) validate() error {
 		return entry.Errorf(entry.CodeInvalidArgument, "a follower signal needs at least 3 replicas and no leader signal, so that a majority remains")
 	}
 	return cmp.Or(o.Validate(), o.validateSlowOptions())
+}
+
+func (o *LocalOptions) listPorts() []entry.ShardName {
+	return nameShards(o.ShardCount, countryCodes[:o.CountryCount])
 }
 
 // planExistingCluster loads the first ShardCount shards, in order of name.

@@ -41,14 +41,14 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	options := devcluster.Options{
-		Executable: r.ServerExecutable, Shards: nameShards(r.ShardCount, countryCodes[:r.CountryCount]), ReplicaCount: r.ReplicaCount,
+		Executable: r.ServerExecutable, Shards: r.listInitialShards(r.listPorts()), ReplicaCount: r.ReplicaCount,
 		ServerCPUs: r.ServerCPUs, ObjectStore: r.ObjectStore,
 		ConfigureNode: func(config *node.Config) {
 			config.EnableProfiling, config.LocalHistoryBytes = r.ProfileDirectory != "", r.LocalHistoryBytes
 			config.InitialLogAge = node.Duration(r.LogAge)
 		},
 	}
-	r.busiestShard = options.Shards[0]
+	r.busiestShard = r.listPorts()[0]
 	if r.Slow.LinkMegabits > 0 {
 		if r.network, err = newVirtualNetwork(ctx); err != nil {
 			return err

@@ -84,10 +84,14 @@ func CreatePlan(directory string, topology Topology, options PlanOptions) ([]Pla
 	for _, hosts := range topology.Countries {
 		country := provision.Topology{Country: hosts.Country, ReplicaCount: options.ReplicaCount}
 		var shardIndexes []int
+		var ports []entry.ShardName
 		for index, shard := range plan.Shards {
 			if shard.Name.GetCountry() == hosts.Country {
-				shardIndexes, country.Shards = append(shardIndexes, index), append(country.Shards, string(shard.Name))
+				shardIndexes, ports = append(shardIndexes, index), append(ports, shard.Name)
 			}
+		}
+		for _, shard := range workload.listInitialShards(ports) {
+			country.Shards = append(country.Shards, string(shard))
 		}
 		for index, host := range hosts.NodeHosts {
 			name, port := fmt.Sprintf("%s-%d", hosts.Country, index+1), topology.BasePort+nodeCounts[host]

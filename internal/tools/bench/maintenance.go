@@ -19,7 +19,7 @@ import (
 func (r *writerRunner) writeHistory(ctx context.Context) error {
 	source := newEventSource(&r.plan.Workload, r.shard.Keys)
 	err := r.appendSetupEntries(ctx, r.shard.Name, r.plan.HistoryFactor*r.shard.Keys, func(index int) entry.Entry {
-		source.fillEvent(&source.events[0], uint64(index%r.shard.Keys))
+		source.fillHistoryEvent(&source.events[0], uint64(index%r.shard.Keys))
 		return entry.Entry{Kind: entry.KindEvents, Events: source.events[:1]}
 	})
 	if err != nil {

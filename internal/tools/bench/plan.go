@@ -32,6 +32,8 @@ const (
 
 // Workload describes a run.
 type Workload struct {
+	// IsProduction selects EPCIS events, conditions, and old ports that were split from their country's shard.
+	IsProduction bool `json:"is_production,omitempty"`
 	// Writers is the number of concurrent appenders. Those on one connection share its key.
 	Writers     int `json:"writers"`
 	Connections int `json:"connections"`
@@ -109,7 +111,7 @@ func (w *Workload) Validate() error {
 	if w.Retention != 0 && (w.Retention < time.Second || w.EraseFraction != 0) {
 		return entry.Errorf(entry.CodeInvalidArgument, "retention is %s and erase fraction is %g; a retention needs at least 1s and no erasure", w.Retention, w.EraseFraction)
 	}
-	return nil
+	return w.validateProduction()
 }
 
 // ShardPlan is one shard's part of a Workload.

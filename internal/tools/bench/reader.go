@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -102,7 +104,7 @@ func (g *readerGroup) connectReader(ctx context.Context, reader *reader) error {
 	}
 	_, port, _ := strings.Cut(grants[0].Subject, subjectPortSeparator)
 	reader.viewAddress = net.JoinHostPort(host, port)
-	_, err = g.getShipment(ctx, reader, appendKey(nil, 0), 0)
+	_, err = g.getShipment(ctx, reader, g.plan.getKey(0), 0)
 	return err
 }
 
@@ -114,24 +116,30 @@ func (g *readerGroup) getShipment(ctx context.Context, reader *reader, key []byt
 		})
 }
 
-// startRead reads key at the position of appended, in the background. A failed append counts as a failed read.
-func (g *readerGroup) startRead(ctx context.Context, reader *reader, key []byte, appended attempt) {
+// startRead reads the key of event at the position of appended, in the background. A failed append counts as a failed read.
+func (g *readerGroup) startRead(ctx context.Context, reader *reader, event *entry.Event, appended attempt) {
 	g.pendingReads.Go(func() {
 		if appended.failure != "" {
-			g.recordRead(key, appended, nil, infinite)
+			g.recordRead(event, appended, nil, infinite)
 			return
 		}
 		<-reader.connected
 		// The last reads outlast the context of the load. The plan's timeout bounds them.
-		response, err := g.getShipment(context.WithoutCancel(ctx), reader, key, appended.position)
-		if g.recordRead(key, appended, response, g.clock.getElapsed()-appended.scheduledAt) == 1 && err != nil {
+		response, err := g.getShipment(context.WithoutCancel(ctx), reader, event.Key, appended.position)
+		if g.recordRead(event, appended, response, g.clock.getElapsed()-appended.scheduledAt) == 1 && err != nil {
 			g.Logger.Warn("a writer could not read its own event", "shard", g.getShardName(), "error", err)
 		}
 	})
 }
 
+// reflectsLastEvent cannot tell which holder is right, since another hand-over may have a later event time.
+func (g *readerGroup) reflectsLastEvent(shipment *api.Shipment, event *entry.Event) bool {
+	isHandOver := g.plan.IsProduction && slices.Contains(handOverSteps, event.Type)
+	return shipment.GetLastType() == event.Type && bytes.Equal(shipment.GetLastPayload(), event.Payload) && (!isHandOver || shipment.GetHolder() != "")
+}
+
 // recordRead counts and checks response, which is nil after a failure, and returns the failures so far.
-func (g *readerGroup) recordRead(key []byte, appended attempt, response *api.GetShipmentResponse, latency time.Duration) (errorCount uint64) {
+func (g *readerGroup) recordRead(event *entry.Event, appended attempt, response *api.GetShipmentResponse, latency time.Duration) (errorCount uint64) {
 	g.resultMutex.Lock()
 	defer g.resultMutex.Unlock()
 	if response == nil {
@@ -142,7 +150,10 @@ func (g *readerGroup) recordRead(key []byte, appended attempt, response *api.Get
 		mayBeErased := response.GetShipment() == nil && g.plan.EraseFraction > 0
 		if lastPosition := response.GetShipment().GetLastPosition(); response.GetPosition() < appended.position || (lastPosition < appended.position && !mayBeErased) {
 			g.result.Violations.add("a view of %s at position %d shows the last event of key %s at %d, after a receipt for position %d",
-				g.getShardName(), response.GetPosition(), key, lastPosition, appended.position)
+				g.getShardName(), response.GetPosition(), event.Key, lastPosition, appended.position)
+		} else if lastPosition == appended.position && g.plan.EraseFraction == 0 && !g.reflectsLastEvent(response.GetShipment(), event) {
+			g.result.Violations.add("a view of %s shows key %s at position %d with type %q, holder %q and a payload of %d bytes, after an event of type %q with %d bytes",
+				g.getShardName(), event.Key, lastPosition, response.GetShipment().GetLastType(), response.GetShipment().GetHolder(), len(response.GetShipment().GetLastPayload()), event.Type, len(event.Payload))
 		}
 	}
 	g.result.Latency.addLatency(latency, 1)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
@@ -35,11 +36,13 @@ func TestReadWithoutTheWritersEventIsViolation(t *testing.T) {
 		{&api.GetShipmentResponse{Position: 9}, 0, 1},
 		{&api.GetShipmentResponse{Position: 9}, 1, 0},
 		{&api.GetShipmentResponse{Position: 6}, 1, 1},
+		{&api.GetShipmentResponse{Position: 9, Shipment: &api.Shipment{LastPosition: 7, LastPayload: []byte("other")}}, 0, 1},
+		{&api.GetShipmentResponse{Position: 9, Shipment: &api.Shipment{LastPosition: 8, LastPayload: []byte("other")}}, 0, 0},
 		{nil, 0, 0},
 	} {
 		plan := &Plan{Workload: Workload{EraseFraction: testCase.eraseFraction}, Shards: []ShardPlan{{Name: "nl/rtm"}}}
 		group := readerGroup{worker: &worker{plan: plan}, result: &readResult{Latency: histogram{}}}
-		if group.recordRead([]byte("key"), attempt{position: 7}, testCase.response, time.Millisecond); group.result.Violations.Count != testCase.expectedCount {
+		if group.recordRead(&entry.Event{Key: []byte("key")}, attempt{position: 7}, testCase.response, time.Millisecond); group.result.Violations.Count != testCase.expectedCount {
 			t.Errorf("response %v: got violations %q, expected %d", testCase.response, group.result.Violations.Examples, testCase.expectedCount)
 		}
 	}

@@ -109,11 +109,12 @@ type Report struct {
 	ComparedDigestCount int                   `json:"compared_digest_count"`
 	ErrorCounts         map[entry.Code]uint64 `json:"error_counts,omitempty"`
 	// ClockError bounds the error that the machines' clocks add to a visible latency.
-	ClockError float64        `json:"clock_error_ms"`
-	Restart    *RestartReport `json:"restart,omitempty"`
-	Erasure    *ErasureReport `json:"erasure,omitempty"`
-	Upload     *UploadReport  `json:"upload,omitempty"`
-	Slow       *SlowReport    `json:"slow,omitempty"`
+	ClockError float64          `json:"clock_error_ms"`
+	Restart    *RestartReport   `json:"restart,omitempty"`
+	Erasure    *ErasureReport   `json:"erasure,omitempty"`
+	Upload     *UploadReport    `json:"upload,omitempty"`
+	Conditions *ConditionReport `json:"conditions,omitempty"`
+	Slow       *SlowReport      `json:"slow,omitempty"`
 	// Traces cover the busiest shard, and all others.
 	Traces []TraceReport `json:"traces,omitempty"`
 	// MissingWorkers have no result, in a partial report.
@@ -248,6 +249,9 @@ func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
 	b.ViolationCount, b.Violations = b.violations.Count, b.violations.Examples
 	if plan.RestartViews {
 		b.addRestart(results)
+	}
+	if plan.IsProduction {
+		b.Conditions = buildConditionReport(slices.Concat(writers...))
 	}
 	if plan.EraseFraction > 0 {
 		b.addErasure(slices.Concat(writers...))

@@ -40,7 +40,7 @@ type workerResult struct {
 type writerResult struct {
 	ShardIndex int
 	IsUpload   bool
-	// AcknowledgedCount counts the receipts that arrived during the measured duration.
+	// AcknowledgedCount counts the receipts, and failed conditions, that arrived during the measured duration.
 	AcknowledgedCount uint64
 	// AckLatency covers the events that were scheduled during the measured duration.
 	AckLatency histogram
@@ -52,6 +52,7 @@ type writerResult struct {
 	// FailuresByStep counts the same events by their scheduled time, truncated to recoveryStep.
 	FailuresByStep map[time.Duration]uint64
 	Reads          readResult
+	Conditions     conditionResult
 	// MaxReceiptGap is the longest time with an append outstanding and no receipt.
 	MaxReceiptGap time.Duration
 	Samples       []sample

@@ -119,13 +119,15 @@ func (r *viewRunner) openInstance(ctx context.Context, index int) (err error) {
 	if r.plan.Retention != 0 {
 		definition.GetRetention = func([]byte, string) time.Duration { return r.plan.Retention }
 	}
-	opened, err := view.Open(ctx, instance.client, definition, []entry.ShardName{r.shard.Name}, view.Options{
+	opened, err := view.Open(ctx, instance.client, definition, r.plan.listCoveredShards(r.shard.Name), view.Options{
 		Attest: r.isAttester(index), IgnoreSnapshots: r.plan.FullReplay, CacheDirectory: r.getCacheDirectory(index),
 		SaveBytesPerSecond: r.plan.SaveBytesPerSecond,
 		NewHandler:         func(served *view.View) http.Handler { return viewservice.NewHandler(instance.client, served) },
 		Listener:           instance.listener, EgressBytesPerSecond: r.plan.EgressBytesPerSecond, Logger: r.Logger,
-		OnReadable: func(_ entry.ShardName, position uint64) {
-			instance.log.recordPosition(position, r.shard.SampleInterval)
+		OnReadable: func(shard entry.ShardName, position uint64) {
+			if shard == r.shard.Name {
+				instance.log.recordPosition(position, r.shard.SampleInterval)
+			}
 		},
 		OnAlarm: func(shard entry.ShardName, alarm *entry.Error) {
 			r.updateResult(func() { r.result.Violations.add("a view of %s raised an alarm: %v", shard, alarm) })
@@ -138,16 +140,21 @@ func (r *viewRunner) openInstance(ctx context.Context, index int) (err error) {
 			}
 			instance.view = opened
 		})
-		instance.loadedAt = waitForLoad(ctx, opened)
+		instance.loadedAt = r.waitForLoad(ctx, opened)
 		err = opened.WaitUntilReady(ctx)
 	}
 	return err
 }
 
+func (r *viewRunner) getStatus(opened *view.View) view.ShardStatus {
+	statuses := opened.GetStatus()
+	return statuses[slices.IndexFunc(statuses, func(status view.ShardStatus) bool { return status.Shard == r.shard.Name })]
+}
+
 // waitForLoad returns the time at which a starting view has its first rows, or has failed.
-func waitForLoad(ctx context.Context, started *view.View) time.Time {
+func (r *viewRunner) waitForLoad(ctx context.Context, started *view.View) time.Time {
 	const interval = 10 * time.Millisecond
-	for ctx.Err() == nil && slices.Contains([]view.Phase{view.PhaseStarting, view.PhaseWaiting, view.PhaseRestoring}, started.GetStatus()[0].Phase) {
+	for ctx.Err() == nil && slices.Contains([]view.Phase{view.PhaseStarting, view.PhaseWaiting, view.PhaseRestoring}, r.getStatus(started).Phase) {
 		wait.Sleep(ctx, interval)
 	}
 	return time.Now()
@@ -234,7 +241,7 @@ func (r *viewRunner) restartInstance(ctx context.Context, index int) error {
 		startTime := r.clock.getElapsed() - r.plan.getEventTime()
 		r.result.StopTimes, r.result.StartTimes = append(r.result.StopTimes, stopTime), append(r.result.StartTimes, startTime)
 		r.result.LoadTimes = append(r.result.LoadTimes, startTime-time.Since(r.instances[index].loadedAt))
-		if status := r.instances[index].view.GetStatus()[0]; status.RestoredFrom != 0 || status.ResumedFrom != 0 {
+		if status := r.getStatus(r.instances[index].view); status.RestoredFrom != 0 || status.ResumedFrom != 0 {
 			r.result.RestoredCount++
 		}
 	})

@@ -220,21 +220,30 @@ func getOwnCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// grantKeys gives each of the task's keys a leaf grant, once the shard accepts appends.
-// completeGrant receives the key's index within the task.
+// grantKeys gives each of the task's keys a leaf grant, once the shard accepts appends. A key that may read gets
+// one in the port's predecessor too. completeGrant receives the key's index within the task.
 func (w *worker) grantKeys(ctx context.Context, role Role, task Task, completeGrant func(index int, grant *entry.Grant)) error {
-	shard := w.plan.Shards[task.ShardIndex].Name
-	err := w.appendSetupEntries(ctx, shard, task.Count, func(offset int) entry.Entry {
+	port := w.plan.Shards[task.ShardIndex].Name
+	if err := w.waitForPorts(ctx, port); err != nil {
+		return err
+	}
+	grants := make([]entry.Grant, task.Count)
+	for offset := range grants {
 		index := task.First + offset
-		grant := &entry.Grant{
+		grants[offset] = entry.Grant{
 			PublicKey: w.plan.deriveSigner(role, task.ShardIndex, index).GetPublicKey(), Subject: fmt.Sprintf("bench-%s-%d", role, index),
 			ExpiresAt: time.Now().Add(grantLifetime).UnixMicro(),
 		}
-		completeGrant(offset, grant)
-		return entry.Entry{Kind: entry.KindGrant, NewGrant: grant}
-	})
-	if err != nil {
-		return fmt.Errorf("grant the %s keys in %s: %w", role, shard, err)
+		completeGrant(offset, &grants[offset])
+	}
+	for _, shard := range w.plan.listCoveredShards(port) {
+		if shard != port {
+			grants = selectCountryGrants(grants, w.plan.listPorts(port)[0] == port)
+		}
+		err := w.appendSetupEntries(ctx, shard, len(grants), func(index int) entry.Entry { return entry.Entry{Kind: entry.KindGrant, NewGrant: &grants[index]} })
+		if err != nil {
+			return fmt.Errorf("grant the %s keys in %s: %w", role, shard, err)
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"time"
@@ -36,6 +37,12 @@ type attempt struct {
 	position  uint64
 	chainHash entry.Hash
 	failure   entry.Code
+	condition *condition
+}
+
+// isAnswered reports whether the attempt has a receipt, or a failed condition, which counts as one.
+func (a *attempt) isAnswered() bool {
+	return a.failure == "" || (a.condition != nil && a.failure == entry.CodeConditionFailed)
 }
 
 // connection is a Writer and its finished attempts, to which only its callbacks append.
@@ -67,14 +74,17 @@ type writerRunner struct {
 	readers     readerGroup
 	// startPosition precedes every attempt.
 	startPosition uint64
-	seed          maphash.Seed
-	result        *writerResult
+	// keyPositions is nil unless the task appends with conditions.
+	keyPositions       *keyPositions
+	conditionalAppends errgroup.Group
+	seed               maphash.Seed
+	result             *writerResult
 }
 
 func newWriterRunner(w *worker, task Task) *writerRunner {
 	result := &writerResult{
 		ShardIndex: task.ShardIndex, IsUpload: task.IsUpload, AckLatency: histogram{}, ErrorCounts: map[entry.Code]uint64{},
-		FailuresByStep: map[time.Duration]uint64{}, Reads: readResult{Latency: histogram{}},
+		FailuresByStep: map[time.Duration]uint64{}, Reads: readResult{Latency: histogram{}}, Conditions: conditionResult{AckLatency: histogram{}},
 	}
 	return &writerRunner{
 		worker: w, task: task, shard: w.plan.Shards[task.ShardIndex], seed: maphash.MakeSeed(),
@@ -90,6 +100,11 @@ func (r *writerRunner) readsOwnEvents(index int) bool {
 }
 
 func (r *writerRunner) prepare(ctx context.Context) error {
+	if r.plan.IsProduction && r.isFirst() && r.plan.listPorts(r.shard.Name)[0] == r.shard.Name {
+		if err := r.splitPorts(ctx); err != nil {
+			return err
+		}
+	}
 	err := r.grantKeys(ctx, RoleWriter, r.task, func(index int, grant *entry.Grant) {
 		if grant.Permissions = entry.PermissionAppend; r.readsOwnEvents(index) {
 			grant.Permissions |= entry.PermissionRead
@@ -97,6 +112,9 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 	})
 	if err == nil && r.isFirst() && (r.plan.HistoryFactor > 0 || r.plan.LogAge != 0) {
 		err = r.writeHistory(ctx)
+	}
+	if err == nil && r.plan.IsProduction && !r.task.IsUpload {
+		err = r.readKeyPositions(ctx)
 	}
 	if err != nil {
 		return err
@@ -121,7 +139,7 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 	err = wait.VisitConcurrently(ctx, len(r.connections), maxConcurrentDials, func(ctx context.Context, index int) error {
 		return wait.RetryUntilSuccess(ctx, pollInterval, func() error { return r.connections[index].Connect(ctx) })
 	})
-	if err == nil {
+	if err == nil && r.keyPositions == nil {
 		r.startPosition, err = r.getConfirmedPosition(ctx, r.shard.Name)
 	}
 	return err
@@ -171,7 +189,7 @@ func (r *writerRunner) run(ctx context.Context) error {
 	if r.isFirst() && r.plan.Retention != 0 {
 		group.Go(func() error { return r.appendCheckpoints(groupContext) })
 	}
-	err := group.Wait()
+	err := cmp.Or(group.Wait(), r.conditionalAppends.Wait())
 	var attempts []attempt
 	for _, connection := range r.connections {
 		if err = cmp.Or(err, connection.Flush(ctx)); err != nil {
@@ -235,26 +253,44 @@ func (r *writerRunner) runClosedLoop(ctx context.Context, connection *connection
 }
 
 func (r *writerRunner) appendEntry(ctx context.Context, connection *connection, events []entry.Event, scheduledAt time.Duration) error {
-	fingerprint := r.computeFingerprint(events)
-	readKey, submittedAt := r.selectReadKey(connection, events, scheduledAt), r.clock.getElapsed()
-	return connection.AppendAsync(ctx, events, func(result client.Result) {
+	fingerprint, readEvent := r.computeFingerprint(events), r.selectReadEvent(connection, events, scheduledAt)
+	var keyIndex uint64
+	var sentCondition *condition
+	if r.keyPositions != nil {
+		if keyIndex = parseSSCCKey(events[0].Key); rand.IntN(appendsPerCondition) == 0 {
+			sentCondition = &condition{keyIndex: keyIndex, expectedSum: r.keyPositions.learnedSums[keyIndex].Load()}
+		}
+	}
+	submittedAt := r.clock.getElapsed()
+	callback := func(result client.Result) {
 		finished := attempt{
 			scheduledAt: scheduledAt, submittedAt: submittedAt, finishedAt: r.clock.getElapsed(), fingerprint: fingerprint,
-			position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, failure: entry.GetCode(result.Err),
+			position: result.Receipt.Position, chainHash: result.Receipt.ChainHash, failure: entry.GetCode(result.Err), condition: sentCondition,
 		}
-		connection.recordAttempt(finished)
-		if readKey != nil {
-			r.readers.startRead(ctx, connection.reader, readKey, finished)
+		if r.keyPositions != nil {
+			r.keyPositions.learnResult(keyIndex, result)
 		}
-	})
+		isConditionFailed := finished.failure != "" && finished.isAnswered()
+		if connection.recordAttempt(finished); isConditionFailed {
+			sentCondition.actualSum = entry.AsError(result.Err).LastPosition
+		} else if readEvent != nil {
+			r.readers.startRead(ctx, connection.reader, readEvent, finished)
+		}
+	}
+	if sentCondition != nil {
+		return r.appendConditionally(ctx, connection, events, sentCondition.expectedSum, callback)
+	}
+	return connection.AppendAsync(ctx, events, callback)
 }
 
-// selectReadKey returns the key to read after the receipt for events, or nil.
-func (r *writerRunner) selectReadKey(connection *connection, events []entry.Event, scheduledAt time.Duration) []byte {
+// selectReadEvent returns a copy of the event to read after the receipt for events, or nil.
+func (r *writerRunner) selectReadEvent(connection *connection, events []entry.Event, scheduledAt time.Duration) *entry.Event {
 	if connection.reader == nil || scheduledAt < 0 || (connection.reader.entryCount.Add(1)-1)%r.plan.countEntriesPerRead() != 0 {
 		return nil
 	}
-	return slices.Clone(events[0].Key)
+	// No later event of the entry can have replaced the last one in its row.
+	last := &events[len(events)-1]
+	return &entry.Event{Type: last.Type, Key: slices.Clone(last.Key), Payload: slices.Clone(last.Payload)}
 }
 
 func (r *writerRunner) computeFingerprint(events []entry.Event) (sum uint64) {
@@ -271,11 +307,16 @@ func (r *writerRunner) summarizeAttempts(attempts []attempt) {
 	slices.SortFunc(attempts, func(a, b attempt) int { return cmp.Compare(a.finishedAt, b.finishedAt) })
 	weight := uint64(r.plan.EventsPerEntry)
 	for _, attempt := range attempts {
-		if attempt.failure == "" && attempt.finishedAt >= 0 && attempt.finishedAt < r.plan.Duration {
+		if attempt.isAnswered() && attempt.finishedAt >= 0 && attempt.finishedAt < r.plan.Duration {
 			r.result.AcknowledgedCount += weight
+		}
+		if attempt.condition != nil && attempt.scheduledAt >= 0 {
+			r.result.Conditions.addAttempt(&attempt)
 		}
 		switch latency := attempt.finishedAt - attempt.scheduledAt; {
 		case attempt.scheduledAt < 0:
+		case attempt.failure != "" && attempt.isAnswered():
+			r.result.AckLatency.addLatency(latency, weight)
 		case attempt.failure != "":
 			r.result.ErrorCounts[attempt.failure] += weight
 			r.result.FailuresByStep[attempt.scheduledAt.Truncate(recoveryStep)] += weight
@@ -301,7 +342,7 @@ func findMaxReceiptGap(attempts []attempt) (longest time.Duration) {
 	// Going backward, waitingSince is the earliest schedule of an attempt that has not yet finished.
 	waitingSince, gapEnd := infinite, attempts[len(attempts)-1].finishedAt
 	for _, attempt := range slices.Backward(attempts) {
-		if attempt.failure == "" {
+		if attempt.isAnswered() {
 			longest = max(longest, gapEnd-min(gapEnd, max(attempt.finishedAt, waitingSince, 0)))
 			gapEnd = attempt.finishedAt
 		}
