@@ -16,7 +16,7 @@ for ((round = 1; round <= round_count; round++)); do
     GOMAXPROCS=${VIEW_PROCESSORS:-2} $command -directory "$directory" -reader $(((index + round) % $#)) \
       -label "$index:$(basename "${command%% *}")" -run "$round" -peers $# &
     index=$((index + 1))
-  done | sort -s -k2,2 -k1,1
+  done | sort -s -b -k2,2 -k1,1
 done | awk '
   function get_median(list,    values, count, i, j, value) {
     count = split(list, values)
