@@ -11,7 +11,7 @@ import (
 // Name and Version identify the view's snapshots.
 const (
 	Name    = "custody"
-	Version = 8
+	Version = 9
 )
 
 // NewDefinition returns the view's definition.

@@ -50,6 +50,8 @@ const (
 	quantityDisaggregated
 	quantityAssociated
 	quantityDisassociated
+	// aliasSpelling has the payload of an alias, which only ListAliases checks.
+	aliasSpelling
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the

@@ -12,6 +12,9 @@ func HasLateFinalEvent(encoded []byte) bool {
 
 // updatePhase applies an event other than a hold or a release.
 func (s *State) updatePhase(event *Event, parsed *statement) {
+	if s.phase == phaseAliases {
+		return
+	}
 	eventTime, previous := uint64(max(parsed.order.Time, 0)), s.phase
 	s.phase = parsePhase(event.Type)
 	var bits uint64

@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
 // statement is what the payload of one event says about its key.
@@ -58,6 +59,12 @@ func parseStatement(event *Event) (s statement) {
 		s.isParent = true
 		if _, change := ParseHoldType(event.Type); change == 0 {
 			s.addClaim(erasedEvent, "")
+		}
+		return s
+	}
+	if event.Type == spelling.AliasType && spelling.IsAliasKey(string(event.Key)) {
+		if len(event.Payload) <= entry.MaxKeyBytes {
+			s.addClaim(aliasSpelling, string(event.Payload))
 		}
 		return s
 	}
