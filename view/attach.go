@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/removedkeys"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 )
@@ -30,7 +31,8 @@ func (t *table) encodeMetadata(rowCount int) (encoded rowfile.Metadata) {
 	for _, value := range [...]uint64{t.position, t.eventCount, t.lastCheckpoint, t.lastErasure, uint64(t.expiredThrough), uint64(rowCount)} {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
-	binary.BigEndian.AppendUint64(codec.AppendBool(buffer, !t.stubs.isEmpty()), t.stubs.lastCitedPosition)
+	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(buffer, !t.stubs.isEmpty()), t.stubs.lastCitedPosition)
+	*(*removedkeys.Mark)(encoded[len(buffer):]) = t.removalMark
 	return encoded
 }
 
@@ -42,6 +44,7 @@ func decodeMetadata(encoded rowfile.Metadata) (m commitMetadata, rowCount uint64
 	}
 	m.expiredThrough, rowCount, m.hasOpenStubs = reader.ReadInt64(), uint64(reader.ReadInt64()), reader.ReadBool()
 	m.lastCitedPosition = uint64(reader.ReadInt64())
+	reader.ReadInto(m.removalMark[:])
 	return m, rowCount
 }
 

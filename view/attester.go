@@ -32,6 +32,8 @@ type attester struct {
 	lastCheckpoint logPoint
 	// builder belongs to the publishing goroutine.
 	builder snapshotBuilder
+	// removedKeys is nil without Definition.TracksRemovedKeys.
+	removedKeys *removedKeysPublisher
 	// wasPreempted is set, by that goroutine, from a preemption until the next snapshot ends. So readers cannot prevent all snapshots.
 	wasPreempted bool
 	// firstAttestations maps recent checkpoints to the first attestation of this view
@@ -70,6 +72,7 @@ func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stre
 			a.firstCheckpoint = record.Position
 		}
 	}
+	a.removedKeys = newRemovedKeysPublisher(shard)
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	a.superseded, a.supersede = context.WithCancel(a.ctx)
 	a.untilNextRequest, a.signalRequest = context.WithCancel(a.ctx)
@@ -80,6 +83,7 @@ func startAttester(ctx context.Context, shard *shardView, stream viewsource.Stre
 func (a *attester) allowPublishing() {
 	if a != nil {
 		a.group.Go(a.publishQueued)
+		a.group.Go(func() { a.removedKeys.publishQueued(a.ctx) })
 	}
 }
 
@@ -107,6 +111,7 @@ func (a *attester) captureCheckpoint(record *client.Record) {
 		return
 	}
 	pending := a.shard.captureSnapshot(record)
+	pending.removedKeys = a.removedKeys.capturePart(pending.manifest)
 	if isRequestedOrTimed(previous, a.lastCheckpoint) {
 		a.signalRequest()
 		a.untilNextRequest, a.signalRequest = context.WithCancel(a.ctx)
@@ -174,6 +179,7 @@ func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
 	if grant == 0 {
 		return nil
 	}
+	waitForRemovedKeys := a.removedKeys.queuePart(a.ctx, pending.removedKeys, grant)
 	if err := pending.rebuildRows(); err != nil {
 		return err
 	}
@@ -188,6 +194,7 @@ func (a *attester) publishSnapshot(pending *pendingSnapshot) error {
 		// A view that finds the state part then finds this one too. A failure is retried below.
 		_ = upload.publishPart(a.ctx, grant, payloadPart)
 	}
+	waitForRemovedKeys()
 	if err := upload.publishPart(a.ctx, grant, statePart); err != nil {
 		return err
 	}

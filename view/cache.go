@@ -58,6 +58,7 @@ func (v *View) openCaches() error {
 	err = v.retainForeignReferences(retained)
 	for _, shard := range v.shards.Load().byName {
 		retained[shard.id.String()], retained[shard.getSavedStateName()], retained[shard.getRowReferenceName()] = true, true, true
+		retained[shard.getRemovedKeysName()] = v.definition.TracksRemovedKeys
 		err = errors.Join(err, shard.openCache())
 	}
 	// No tombstone would reach the rows and chunks of a shard that the view no longer follows.

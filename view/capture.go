@@ -23,6 +23,8 @@ type pendingSnapshot struct {
 	// manifest is that of the state part.
 	manifest, payloadManifest snapshot.Manifest
 	isPublished               [partCount]bool
+	// removedKeys is nil unless an attester publishes that part.
+	removedKeys *pendingRemovedKeys
 	// untilNextRequest ends at the next checkpoint that views may wait for. A payload part that follows its state part yields to it.
 	untilNextRequest context.Context
 

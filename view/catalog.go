@@ -177,14 +177,14 @@ func (c *snapshotCatalog) checkOffer(offer *snapshotOffer, minAttestationCount i
 	return nil
 }
 
-// checkAttestations is the last check of a restored snapshot, at a current head.
+// traceAttestations adds the offer's attesters that do not count, at a current head, to invalidGrants.
 //
 // The stream's verifier state came with the snapshot, so it cannot vouch for the
 // attesters: each is traced by signatures to the genesis. The attesters then vouch
 // for that state, which in turn shows whether they have been revoked.
-func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Stream, offer *snapshotOffer) error {
+func (c *snapshotCatalog) traceAttestations(ctx context.Context, stream viewsource.Stream, offer *snapshotOffer) error {
 	for _, record := range offer.attestations {
-		if s.catalog.invalidGrants[record.Entry.Grant] != nil {
+		if c.invalidGrants[record.Entry.Grant] != nil {
 			continue
 		}
 		var positions []uint64
@@ -196,11 +196,11 @@ func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Str
 			positions = state.ListAuthorityPositions(record.Entry.Grant, record.Position)
 		})
 		if verdict == nil {
-			getRecords := func(positions []uint64) ([]entry.Record, error) { return s.source.GetRecords(ctx, positions) }
+			getRecords := func(positions []uint64) ([]entry.Record, error) { return c.source.GetRecords(ctx, positions) }
 			authorityRecords, err := getRecords(positions)
 			if err == nil {
-				grant.Subject, verdict = traceAttester(s.id, authorityRecords, record.Record)
-				err = s.catalog.holders.AddGrant(&grant.GrantState, getRecords)
+				grant.Subject, verdict = traceAttester(c.source.GetShardID(), authorityRecords, record.Record)
+				err = c.holders.AddGrant(&grant.GrantState, getRecords)
 			}
 			if err != nil && !entry.GetCode(err).IsIntegrityFailure() {
 				return err
@@ -208,8 +208,16 @@ func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Str
 			verdict = cmp.Or(err, verdict)
 		}
 		if verdict != nil {
-			s.catalog.invalidGrants[record.Entry.Grant] = verdict
+			c.invalidGrants[record.Entry.Grant] = verdict
 		}
+	}
+	return nil
+}
+
+// checkAttestations is the last check of a restored snapshot.
+func (s *shardView) checkAttestations(ctx context.Context, stream viewsource.Stream, offer *snapshotOffer) error {
+	if err := s.catalog.traceAttestations(ctx, stream, offer); err != nil {
+		return err
 	}
 	if err := s.catalog.checkOffer(offer, s.view.options.MinAttestationCount); err != nil {
 		s.reportRefusal(offer, err)

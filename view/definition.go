@@ -50,6 +50,10 @@ type Definition struct {
 	// and the other functions and the Index must ignore it. [View.Get] fetches it; after a [Reader], call [View.LoadPayloads].
 	// The field counts as entry.MaxEntryBytes toward MaxStateSize.
 	LocatePayload func(state []byte) (offset int, position uint64)
+	// TracksRemovedKeys keeps the hashes of the keys whose rows have expired or been erased, at about 4 bytes each, in
+	// the CacheDirectory or else in memory. [View.CompleteRows] then asks the replicas only about those keys. Attesters
+	// publish the set, which they can compute only by a replay, so raise Version when you set it.
+	TracksRemovedKeys bool
 	// NewIndex, if set, returns an empty secondary index for one shard.
 	NewIndex func() Index
 }

@@ -17,6 +17,13 @@ var shardMetrics = []struct {
 	{"attested_checkpoint", "Latest checkpoint that this process attested, or 0.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.AttestedCheckpoint }},
 	{"rows", "Rows in memory.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.StoredRowCount) }},
 	{"memory_bytes", "Memory of the rows, outside the Go heap.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.MemoryBytes) }},
+	{"removed_key_bytes", "Size of the set of removed keys, in the cache directory or else on the heap.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.RemovedKeyBytes }},
+	{"lacks_removed_keys", "1 while that set is incomplete, and reads ask the replicas about every key.", prometheus.GaugeValue, func(s *ShardStatus) uint64 {
+		if s.LacksRemovedKeys {
+			return 1
+		}
+		return 0
+	}},
 	{"skipped_events_total", "Events for which Reduce failed.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.SkippedEventCount }},
 	{"refused_reads_total", "Reads whose minimum position was not reached by the deadline.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.RefusedReadCount }},
 	{"alarms_total", "Alarms about a replica, relay or attester.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.AlarmCount }},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -234,11 +235,15 @@ func (s *shardView) waitForRebuild(ctx context.Context, rebuilt <-chan struct{},
 		return nil
 	case <-ctx.Done():
 	}
+	return s.newWaitError(ctx, minPosition, fmt.Sprintf("the read depends on a key that the view of shard %s is reducing again after an erasure, or removing after its expiry%s",
+		s.name, formatCause(describeHistoryFailure(s.table.rebuildFailure.Load()))))
+}
+
+// newWaitError returns the error of a read whose ctx has ended while it waited for the given reason.
+func (s *shardView) newWaitError(ctx context.Context, minPosition uint64, reason string) error {
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return entry.Errorf(entry.CodeCanceled, "the read of shard %s at position %d was canceled", s.name, minPosition)
 	}
 	s.refusedReadCount.Add(1)
-	return &RefusalError{Shard: s.name, MinPosition: minPosition, cause: entry.Errorf(entry.CodeNotReady,
-		"the read depends on a key that the view of shard %s is reducing again after an erasure, or removing after its expiry%s; retry, or ask another view",
-		s.name, formatCause(describeHistoryFailure(s.table.rebuildFailure.Load())))}
+	return &RefusalError{Shard: s.name, MinPosition: minPosition, cause: entry.Errorf(entry.CodeNotReady, "%s; retry, or ask another view", reason)}
 }

@@ -101,7 +101,7 @@ func (s *shardView) restoreSnapshot(ctx context.Context, offer *snapshotOffer, s
 		}
 		expiredThrough = records[0].Timestamp
 	}
-	s.table.commitLoad(manifest.Checkpoint, manifest.EventCount, expiredThrough)
+	s.table.commitLoad(manifest, expiredThrough)
 	return manifest, nil
 }
 

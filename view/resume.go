@@ -10,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/removedkeys"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/savedstate"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -23,6 +24,8 @@ type savedHeader struct {
 	EventCount     uint64     `json:"event_count"`
 	ExpiredThrough int64      `json:"expired_through"`
 	LastCheckpoint uint64     `json:"last_checkpoint"`
+	// RemovalMark is zero without Definition.TracksRemovedKeys.
+	RemovalMark removedkeys.Mark `json:"removal_mark,omitzero"`
 	// RowCount is approximate.
 	RowCount uint64 `json:"row_count"`
 	// Verifier is the verifier's state at or before Position, and EarlierVerifier one before Position. Each is nil for the genesis.
@@ -34,10 +37,11 @@ type savedHeader struct {
 
 func (h *savedHeader) setPosition(p tablePosition, expiredThrough int64) {
 	h.Position, h.ChainHash, h.EventCount, h.LastCheckpoint, h.ExpiredThrough = p.position, p.chainHash, p.eventCount, p.lastCheckpoint, expiredThrough
+	h.RemovalMark = p.removalMark
 }
 
 func (h *savedHeader) getPosition() tablePosition {
-	return tablePosition{position: h.Position, eventCount: h.EventCount, chainHash: h.ChainHash, lastCheckpoint: h.LastCheckpoint, lastErasure: h.Position}
+	return tablePosition{position: h.Position, eventCount: h.EventCount, chainHash: h.ChainHash, lastCheckpoint: h.LastCheckpoint, lastErasure: h.Position, removalMark: h.RemovalMark}
 }
 
 // ownRows are the rows that an earlier start has kept: in shared memory, or as the saved state.

@@ -42,7 +42,7 @@ type SnapshotFilter struct {
 }
 
 func (f SnapshotFilter) isMatch(attest *entry.Attest) bool {
-	return (f.ViewName == attest.ViewName || f.ViewName == "" && !snapshot.IsPayloadPartName(attest.ViewName)) &&
+	return (f.ViewName == attest.ViewName || f.ViewName == "" && !snapshot.IsPartName(attest.ViewName)) &&
 		cmp.Or(f.ViewVersion, attest.ViewVersion) == attest.ViewVersion && attest.Checkpoint >= f.MinCheckpoint
 }
 

@@ -89,6 +89,11 @@ type ShardStatus struct {
 	// MemoryBytes excludes the Index.
 	StoredRowCount int `json:"stored_row_count"`
 	MemoryBytes    int `json:"memory_bytes"`
+	// RemovedKeyCount is the approximate size of the set of Definition.TracksRemovedKeys, and RemovedKeyBytes that of its
+	// files or memory. LacksRemovedKeys reports that the set is incomplete, so that reads ask the replicas about every key.
+	RemovedKeyCount  uint64 `json:"removed_key_count,omitempty"`
+	RemovedKeyBytes  uint64 `json:"removed_key_bytes,omitempty"`
+	LacksRemovedKeys bool   `json:"lacks_removed_keys,omitempty"`
 	// AttestedCheckpoint is the latest checkpoint that this view attested, or 0.
 	AttestedCheckpoint uint64 `json:"attested_checkpoint"`
 	// SavedPosition is the position of the state in the CacheDirectory, or 0.
@@ -105,10 +110,11 @@ func (v *View) GetStatus() []ShardStatus {
 	statuses := make([]ShardStatus, len(shards.names))
 	for index, name := range shards.names {
 		shard := shards.byName[name]
-		usage := shard.table.store.GetUsage()
+		usage, removed := shard.table.store.GetUsage(), shard.table.removed.Load().getStatus()
 		statuses[index] = ShardStatus{
 			Shard: name, Position: shard.watermark.getPosition(), Progress: shard.getProgress(), SavedPosition: shard.savedPosition.Load(),
 			StoredRowCount: usage.RowCount, MemoryBytes: usage.MemoryBytes, AttestedCheckpoint: shard.attestedCheckpoint.Load(),
+			RemovedKeyCount: removed.KeyCount, RemovedKeyBytes: removed.RunBytes, LacksRemovedKeys: v.definition.TracksRemovedKeys && !removed.IsComplete,
 			SkippedEventCount: shard.skippedEventCount.Load(), RefusedReadCount: shard.refusedReadCount.Load(), AlarmCount: shard.alarmCount.Load(),
 		}
 		shard.addStaleness(&statuses[index])

@@ -89,6 +89,9 @@ type Options struct {
 	OnAlarm func(shard entry.ShardName, alarm *entry.Error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// removedKeysSealCount is removedkeys.Options.SealCount, for tests.
+	removedKeysSealCount int
 }
 
 // View holds the rows of one Definition for one or more shards. It is safe for concurrent use.

@@ -39,15 +39,18 @@ type ChunkReference struct {
 	Hash     entry.Hash
 }
 
-// payloadPartSuffix has a character that no view's name has.
-const payloadPartSuffix = "/payloads"
+// partSeparator is a character that no view's name has.
+const partSeparator = "/"
 
 // GetPayloadPartName returns the ViewName of the manifests that hold the payloads which a view's states omit.
 // Replicas store, copy and erase them like any snapshot.
-func GetPayloadPartName(viewName string) string { return viewName + payloadPartSuffix }
+func GetPayloadPartName(viewName string) string { return viewName + partSeparator + "payloads" }
 
-// IsPayloadPartName reports whether name is a result of GetPayloadPartName.
-func IsPayloadPartName(name string) bool { return strings.HasSuffix(name, payloadPartSuffix) }
+// GetRemovedKeysPartName returns the ViewName of the manifests that hold a view's set of removed keys.
+func GetRemovedKeysPartName(viewName string) string { return viewName + partSeparator + "removed" }
+
+// IsPartName reports whether name is that of a further part of a view's snapshots.
+func IsPartName(name string) bool { return strings.Contains(name, partSeparator) }
 
 // HashManifest returns the hash of an encoded manifest.
 func HashManifest(data []byte) entry.Hash { return codec.HashTagged(manifestTag, data) }

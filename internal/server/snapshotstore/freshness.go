@@ -56,7 +56,7 @@ func (s *shardStore) listUsableCheckpoints(log *storage.ShardStore) (map[string]
 		if s.getLevel(manifest) == fullyAttested {
 			checkpoint = manifest.Checkpoint
 		}
-		if !s.isSuperseded(manifest) && !snapshot.IsPayloadPartName(manifest.ViewName) {
+		if !s.isSuperseded(manifest) && !snapshot.IsPartName(manifest.ViewName) {
 			checkpoints[manifest.ViewName] = max(checkpoints[manifest.ViewName], checkpoint)
 		}
 	}
