@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
@@ -33,48 +31,48 @@ type canonicalEncoder struct {
 }
 
 // isEmptyValue reports whether JSON-LD reads a member with value as absent.
-func isEmptyValue(value gjson.Result) bool {
-	return value.Type == gjson.Null || value.IsArray() && !hasElements(value)
+func isEmptyValue(value jsonscan.Value) bool {
+	return value.GetKind() == jsonscan.Null || value.IsArray() && !value.HasElements()
 }
 
 // isOmitted reports whether the encoding lacks a member with value, and records that.
-func (e *canonicalEncoder) isOmitted(value gjson.Result) bool {
+func (e *canonicalEncoder) isOmitted(value jsonscan.Value) bool {
 	isOmitted := !e.keepsRedundancy && isEmptyValue(value)
 	e.hasOmittedRedundancy = e.hasOmittedRedundancy || isOmitted
 	return isOmitted
 }
 
 // addMembers encodes the members of event for which isSelected returns true.
-func (e *canonicalEncoder) addMembers(event gjson.Result, isSelected func(name string, value gjson.Result) bool) {
+func (e *canonicalEncoder) addMembers(event jsonscan.Value, isSelected func(name string, value jsonscan.Value) bool) {
 	offsets := make([]int, 0, 16)
-	for name, value := range event.ForEach {
-		if isSelected(name.Str, value) && !e.isOmitted(value) {
+	for name, value := range event.VisitChildren {
+		if isSelected(name, value) && !e.isOmitted(value) {
 			offsets = append(offsets, len(e.buffer))
-			e.addValue(name.Str, name.Str, value, maxValueDepth)
+			e.addValue(name, name, value, maxValueDepth)
 		}
 	}
 	e.sortParts(offsets)
 }
 
 // addValue encodes a value within the event's member eventMember. name is empty for an element of an array.
-func (e *canonicalEncoder) addValue(eventMember, name string, value gjson.Result, depth int) {
+func (e *canonicalEncoder) addValue(eventMember, name string, value jsonscan.Value, depth int) {
 	switch {
-	case value.Type == gjson.Number:
-		e.buffer = binary.BigEndian.AppendUint64(appendTexts(append(e.buffer, 'n'), name, getLargeDigits(value)), math.Float64bits(value.Num))
-	case value.Type == gjson.String:
-		text, detail := e.normalizeString(eventMember, name, jsonscan.GetString(value))
+	case value.GetKind() == jsonscan.Number:
+		e.buffer = binary.BigEndian.AppendUint64(appendTexts(append(e.buffer, 'n'), name, getLargeDigits(value)), math.Float64bits(value.GetNumber()))
+	case value.GetKind() == jsonscan.String:
+		text, detail := e.normalizeString(eventMember, name, value.GetString())
 		e.buffer = appendTexts(append(e.buffer, 's'), name, text, detail)
-	case value.Type != gjson.JSON, depth == 0:
-		e.buffer = appendTexts(append(e.buffer, 'r'), name, value.Raw)
+	case !value.IsObject() && !value.IsArray(), depth == 0:
+		e.buffer = appendTexts(append(e.buffer, 'r'), name, value.GetRaw())
 	default:
 		e.buffer = appendTexts(append(e.buffer, '('), name)
 		offsets := make([]int, 0, 8)
-		for elementName, element := range value.ForEach {
+		for elementName, element := range value.VisitChildren {
 			if value.IsObject() && e.isOmitted(element) {
 				continue
 			}
 			offsets = append(offsets, len(e.buffer))
-			e.addValue(eventMember, elementName.Str, element, depth-1)
+			e.addValue(eventMember, elementName, element, depth-1)
 		}
 		e.sortParts(offsets)
 	}
@@ -152,10 +150,10 @@ func removeLinkStem(link, identifier string) string {
 }
 
 // getLargeDigits returns the significant digits of a number from 2^53 on, where distinct integers share a float64.
-func getLargeDigits(value gjson.Result) string {
-	if math.Abs(value.Num) < 1<<53 {
+func getLargeDigits(value jsonscan.Value) string {
+	if math.Abs(value.GetNumber()) < 1<<53 {
 		return ""
 	}
-	mantissa, _, _ := strings.Cut(strings.ToLower(value.Raw), "e")
+	mantissa, _, _ := strings.Cut(strings.ToLower(value.GetRaw()), "e")
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }

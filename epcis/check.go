@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
@@ -47,6 +45,10 @@ func formatQualifierPattern(names string) string {
 
 // CheckKey fails if NormalizeKey would drop a qualifier that is more specific than any that it keeps, and so merge distinct objects.
 func CheckKey(key []byte) error {
+	// Only a link has qualifiers, and every link has a slash.
+	if !bytes.Contains(key, []byte("/")) {
+		return nil
+	}
 	canonical := NormalizeKey(key)
 	if bytes.Equal(canonical, key) {
 		return nil
@@ -73,87 +75,66 @@ func CheckQueryKey(key string) error {
 	return nil
 }
 
-// members maps the names of a JSON object to its values. The last of equal names counts, and null is absent.
-type members map[string]gjson.Result
-
-func mapMembers(object gjson.Result) members {
-	values := members{}
-	for name, value := range object.ForEach {
-		if values[name.Str] = value; value.Type == gjson.Null {
-			delete(values, name.Str)
-		}
-	}
-	return values
-}
-
-// checkSpelling fails if the name of a member differs only in case from one of names.
-func (event members) checkSpelling(names ...string) error {
-	for actual := range event {
-		for _, name := range names {
-			if actual != name && strings.EqualFold(actual, name) {
-				return fmt.Errorf("member %q must be spelled %q", actual, name)
-			}
+// checkSpelling fails if the name of a member of object differs only in case from name. A member that is null is absent.
+func checkSpelling(object jsonscan.Value, name string) error {
+	for actual := range object.VisitChildren {
+		// Case folding can change the length of a name, but only by making it longer than name, which is ASCII.
+		if len(actual) >= len(name) && actual != name && strings.EqualFold(actual, name) && object.GetMember(actual).Exists() {
+			return fmt.Errorf("member %q must be spelled %q", actual, name)
 		}
 	}
 	return nil
 }
 
-func newMemberError(name string, value gjson.Result, expected string) error {
-	return fmt.Errorf("%s is %.80s; expected %s", name, cmp.Or(value.Raw, "missing"), expected)
+func newMemberError(name string, value jsonscan.Value, expected string) error {
+	return fmt.Errorf("%s is %.80s; expected %s", name, cmp.Or(value.GetRaw(), "missing"), expected)
 }
 
 // minDeclarationYear excludes the Unix epoch in any time zone, and all earlier default times.
 const minDeclarationYear = 1971
 
-// mayFailCheck reports whether payload has an escape or, in any case, a name or type that checkPayload needs for a refusal.
-func mayFailCheck(payload []byte) bool {
-	lowerCase := bytes.ToLower(payload)
-	return slices.ContainsFunc([]string{"eventtime", "holder", "errordeclaration", "bizstep", "ationevent", `\u`}, func(fragment string) bool {
-		return bytes.Contains(lowerCase, []byte(fragment))
-	})
-}
-
 func checkPayload(logType string, payload []byte) error {
 	if text, hasMark := bytes.CutPrefix(payload, []byte("\uFEFF")); hasMark && hasCustodyMembers(text) {
 		return errors.New("the payload starts with a byte order mark, so it is not JSON; expected none")
 	}
-	object, isObject := jsonscan.ParseObject(payload, "")
-	if !isObject || !mayFailCheck(payload) {
+	document := jsonscan.Parse(payload)
+	defer document.Release()
+	event := document.GetRoot()
+	if !event.IsObject() {
 		return nil
 	}
-	event := mapMembers(object)
-	if declaration := event["errorDeclaration"]; declaration.IsObject() && isDeclaration(payload) {
+	if declaration := event.GetMember("errorDeclaration"); declaration.IsObject() && isDeclaration(payload) {
 		// Serializers write an absent declaration as an object of default values, such as a zero time.
-		declarationTime, err := ParseEventTime(jsonscan.GetString(mapMembers(declaration)["declarationTime"]))
+		declarationTime, err := ParseEventTime(declaration.GetMember("declarationTime").GetString())
 		if err != nil || declarationTime.Year() < minDeclarationYear {
 			return newMemberError("errorDeclaration", declaration, "no such member, or one whose declarationTime is an RFC 3339 time after 1970")
 		}
 		return nil
-	} else if event["holder"].Exists() && event["holder"].Type != gjson.String {
-		return newMemberError("holder", event["holder"], "a string")
+	} else if event.GetMember("holder").Exists() && event.GetMember("holder").GetKind() != jsonscan.String {
+		return newMemberError("holder", event.GetMember("holder"), "a string")
 	}
-	holder := jsonscan.GetString(event["holder"])
-	isPacking, packingErr := event.checkPacking()
-	isHandOver, handOverErr := event.checkHandOver()
-	if err := cmp.Or(CheckKey([]byte(holder)), packingErr, handOverErr, event.checkPackingCase()); err != nil {
+	holder := event.GetMember("holder").GetString()
+	isPacking, packingErr := checkPacking(event)
+	isHandOver, handOverErr := checkHandOver(event)
+	if err := cmp.Or(CheckKey([]byte(holder)), packingErr, handOverErr, checkPackingCase(event)); err != nil {
 		return err
-	} else if err := event.checkHandOverCase(); err != nil && holder == "" {
+	} else if err := checkHandOverCase(event); err != nil && holder == "" {
 		return err
 	}
 	isRead, isFinal := isPacking || isHandOver || holder != "", slices.Contains(finalSteps, logType)
-	if err := event.checkSpelling("errorDeclaration"); isRead && err != nil {
+	if err := checkSpelling(event, "errorDeclaration"); isRead && err != nil {
 		return err
 	}
 	// The rules read a declaration without a type or a time as the event that it is meant to withdraw.
-	needsTime := isPacking || isHandOver && holder == "" || (isRead || isFinal) && event["errorDeclaration"].IsObject()
-	if needsTime && jsonscan.GetString(event["type"]) == "" {
-		return newMemberError("type", event["type"], "an EPCIS type, such as ObjectEvent")
+	needsTime := isPacking || isHandOver && holder == "" || (isRead || isFinal) && event.GetMember("errorDeclaration").IsObject()
+	if needsTime && event.GetMember("type").GetString() == "" {
+		return newMemberError("type", event.GetMember("type"), "an EPCIS type, such as ObjectEvent")
 	}
-	if declaration := event["errorDeclaration"]; isRead && declaration.Exists() && !declaration.IsObject() {
+	if declaration := event.GetMember("errorDeclaration"); isRead && declaration.Exists() && !declaration.IsObject() {
 		return newMemberError("errorDeclaration", declaration, "an object")
 	}
-	if eventTime := event["eventTime"]; needsTime || eventTime.Exists() && (holder != "" || isFinal) {
-		if _, err := ParseEventTime(jsonscan.GetString(eventTime)); err != nil {
+	if eventTime := event.GetMember("eventTime"); needsTime || eventTime.Exists() && (holder != "" || isFinal) {
+		if _, err := ParseEventTime(eventTime.GetString()); err != nil {
 			return newMemberError("eventTime", eventTime, "an RFC 3339 time with its offset, such as 2026-03-01T08:00:00+01:00")
 		}
 	}
@@ -162,9 +143,10 @@ func checkPayload(logType string, payload []byte) error {
 
 // hasCustodyMembers reports whether payload is a JSON object with a holder, a bizStep, a parentID or an errorDeclaration.
 func hasCustodyMembers(payload []byte) bool {
-	object, _ := jsonscan.ParseObject(payload, "")
-	event := mapMembers(object)
-	return slices.ContainsFunc([]string{"holder", "bizStep", "parentID", "errorDeclaration"}, func(name string) bool { return event[name].Exists() })
+	document := jsonscan.Parse(payload)
+	defer document.Release()
+	event := document.GetRoot()
+	return slices.ContainsFunc([]string{"holder", "bizStep", "parentID", "errorDeclaration"}, func(name string) bool { return event.GetMember(name).Exists() })
 }
 
 // isDeclaration reports whether the rules read payload as an error declaration. That must repeat the members of a stored event, valid or not.
@@ -173,8 +155,8 @@ func isDeclaration(payload []byte) bool {
 	return facts.IsErrorDeclaration
 }
 
-func checkIdentifier(name string, value gjson.Result) error {
-	identifier := jsonscan.GetString(value)
+func checkIdentifier(name string, value jsonscan.Value) error {
+	identifier := value.GetString()
 	if identifier == "" {
 		return newMemberError(name, value, "an identifier")
 	}
@@ -182,11 +164,11 @@ func checkIdentifier(name string, value gjson.Result) error {
 }
 
 // checkList calls checkElement for each element of the member name, which must be an array or absent.
-func (event members) checkList(name string, checkElement func(gjson.Result) error) error {
-	if list := event[name]; list.Exists() && !list.IsArray() {
+func checkList(event jsonscan.Value, name string, checkElement func(jsonscan.Value) error) error {
+	if list := event.GetMember(name); list.Exists() && !list.IsArray() {
 		return newMemberError(name, list, "an array")
 	}
-	for _, element := range event[name].Array() {
+	for _, element := range event.GetMember(name).VisitChildren {
 		if err := checkElement(element); err != nil {
 			return err
 		}
@@ -201,46 +183,45 @@ var (
 	soleChildListPattern = regexp.MustCompile(`(?i)^(?:children$|(?:epcis:|https://ref\.gs1\.org/epcis/)(?:child|epcList$|quantityList$))`)
 )
 
-func (event members) checkPacking() (isPacking bool, _ error) {
-	eventType, action := jsonscan.GetString(event["type"]), jsonscan.GetString(event["action"])
-	if prefixedTypePattern.MatchString(eventType) && event["parentID"].Exists() {
-		return true, newMemberError("type", event["type"], "AggregationEvent or AssociationEvent without a prefix")
+func checkPacking(event jsonscan.Value) (isPacking bool, _ error) {
+	eventType, action := event.GetMember("type").GetString(), event.GetMember("action").GetString()
+	if strings.Contains(eventType, ":") && prefixedTypePattern.MatchString(eventType) && event.GetMember("parentID").Exists() {
+		return true, newMemberError("type", event.GetMember("type"), "AggregationEvent or AssociationEvent without a prefix")
 	}
 	// EPCIS lets an observation omit its parent.
-	if eventType != "AggregationEvent" && eventType != "AssociationEvent" || action == "OBSERVE" && !event["parentID"].Exists() {
+	if eventType != "AggregationEvent" && eventType != "AssociationEvent" || action == "OBSERVE" && !event.GetMember("parentID").Exists() {
 		return false, nil
 	} else if !slices.Contains(actions, action) {
-		return true, newMemberError("action", event["action"], fmt.Sprint("one of ", actions))
+		return true, newMemberError("action", event.GetMember("action"), fmt.Sprint("one of ", actions))
 	}
-	hasChildren := hasElements(event["childEPCs"]) || hasElements(event["childQuantityList"])
-	for name, list := range event {
-		if name != "childEPCs" && name != "childQuantityList" && hasElements(list) && (childListPattern.MatchString(name) || !hasChildren && soleChildListPattern.MatchString(name)) {
+	hasChildren := event.GetMember("childEPCs").HasElements() || event.GetMember("childQuantityList").HasElements()
+	for name, list := range event.VisitChildren {
+		if name != "childEPCs" && name != "childQuantityList" && list.IsArray() && event.GetMember(name).HasElements() && (childListPattern.MatchString(name) || !hasChildren && soleChildListPattern.MatchString(name)) {
 			return true, fmt.Errorf("member %.80q is unknown; expected childEPCs or childQuantityList", name)
 		}
 	}
 	return true, cmp.Or(
-		checkIdentifier("parentID", event["parentID"]),
-		event.checkList("childEPCs", func(element gjson.Result) error { return checkIdentifier("an element of childEPCs", element) }),
-		event.checkList("childQuantityList", func(element gjson.Result) error {
-			class := mapMembers(element)
-			if amount, isAmount := parseAmount(class["quantity"]); class["quantity"].Exists() && !isAmount {
-				return newMemberError("a quantity in childQuantityList", class["quantity"], "a number from 0")
+		checkIdentifier("parentID", event.GetMember("parentID")),
+		checkList(event, "childEPCs", func(element jsonscan.Value) error { return checkIdentifier("an element of childEPCs", element) }),
+		checkList(event, "childQuantityList", func(element jsonscan.Value) error {
+			if amount, isAmount := parseAmount(element.GetMember("quantity")); element.GetMember("quantity").Exists() && !isAmount {
+				return newMemberError("a quantity in childQuantityList", element.GetMember("quantity"), "a number from 0")
 			} else if isAmount && amount == 0 && action != "DELETE" {
 				// The rules read it as an unknown amount.
-				return newMemberError("a quantity in childQuantityList", class["quantity"], "a number above 0, or none if it is unknown")
-			} else if unit := class["uom"]; unit.Exists() && unit.Type != gjson.String {
+				return newMemberError("a quantity in childQuantityList", element.GetMember("quantity"), "a number above 0, or none if it is unknown")
+			} else if unit := element.GetMember("uom"); unit.Exists() && unit.GetKind() != jsonscan.String {
 				return newMemberError("a uom in childQuantityList", unit, "a string")
 			}
-			return cmp.Or(class.checkSpelling("quantity", "uom"), checkIdentifier("an epcClass in childQuantityList", class["epcClass"]))
+			return cmp.Or(checkSpelling(element, "quantity"), checkSpelling(element, "uom"), checkIdentifier("an epcClass in childQuantityList", element.GetMember("epcClass")))
 		}),
-		event.checkUnits(action))
+		checkUnits(event, action))
 }
 
 // checkUnits fails if childQuantityList has one class in several units, of which the rules read at most one.
-func (event members) checkUnits(action string) error {
+func checkUnits(event jsonscan.Value, action string) error {
 	units := map[string]Quantity{}
-	for _, element := range event["childQuantityList"].Array() {
-		class, unit := NormalizeIdentifier(jsonscan.GetMemberString(element, "epcClass")), parseQuantity(element)
+	for _, element := range event.GetMember("childQuantityList").VisitChildren {
+		class, unit := NormalizeIdentifier(element.GetMember("epcClass").GetString()), parseQuantity(element)
 		// A packing without a quantity makes every amount unknown.
 		if unit.Amount = 0; !unit.HasAmount && action != "DELETE" {
 			continue
@@ -253,17 +234,22 @@ func (event members) checkUnits(action string) error {
 	return nil
 }
 
-func (event members) checkHandOver() (isHandOver bool, _ error) {
-	role := getHolderRole(jsonscan.GetString(event["bizStep"]))
+var partyDescriptions = map[string]string{
+	"source":      "the source of the possessing_party in sourceList",
+	"destination": "the destination of the possessing_party in destinationList",
+}
+
+func checkHandOver(event jsonscan.Value) (isHandOver bool, _ error) {
+	role := getHolderRole(event.GetMember("bizStep").GetString())
 	if role == "" {
 		return false, nil
 	}
-	err := event.checkList(role+"List", func(element gjson.Result) error {
-		if normalizeTerm(jsonscan.GetMemberString(element, "type")) != "possessing_party" {
-			return mapMembers(element).checkSpelling("type")
+	err := checkList(event, role+"List", func(element jsonscan.Value) error {
+		if normalizeTerm(element.GetMember("type").GetString()) != "possessing_party" {
+			return checkSpelling(element, "type")
 		}
 		isHandOver = true
-		return checkIdentifier(fmt.Sprintf("the %s of the possessing_party in %[1]sList", role), mapMembers(element)[role])
+		return checkIdentifier(partyDescriptions[role], element.GetMember(role))
 	})
-	return isHandOver, cmp.Or(event.checkSpelling(role+"List"), err)
+	return isHandOver, cmp.Or(checkSpelling(event, role+"List"), err)
 }

@@ -3,10 +3,7 @@ package epcis
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
@@ -14,21 +11,21 @@ import (
 // These checks refuse a payload that would be a packing or a hand-over, but for the case of a name or a term.
 
 // findInAnyCase returns the member name, or else one that differs from it only in case, with the result of checkSpelling.
-func (event members) findInAnyCase(name string) (_ gjson.Result, spellingErr error) {
-	if value, isPresent := event[name]; isPresent {
+func findInAnyCase(object jsonscan.Value, name string) (_ jsonscan.Value, spellingErr error) {
+	if value := object.GetMember(name); value.Exists() {
 		return value, nil
 	}
-	for actual, value := range event {
-		if strings.EqualFold(actual, name) {
-			return value, event.checkSpelling(name)
+	for actual := range object.VisitChildren {
+		if strings.EqualFold(actual, name) && object.GetMember(actual).Exists() {
+			return object.GetMember(actual), checkSpelling(object, name)
 		}
 	}
-	return gjson.Result{}, nil
+	return jsonscan.Value{}, nil
 }
 
 // normalizeTermInAnyCase is normalizeTerm in lower case, for a prefix in any case.
-func normalizeTermInAnyCase(value gjson.Result) string {
-	term := strings.ToLower(jsonscan.GetString(value))
+func normalizeTermInAnyCase(value jsonscan.Value) string {
+	term := strings.ToLower(value.GetString())
 	for _, prefix := range vocabularyPrefixes {
 		if len(term) > len(prefix) && strings.EqualFold(term[:len(prefix)], prefix) {
 			return term[len(prefix):]
@@ -37,18 +34,18 @@ func normalizeTermInAnyCase(value gjson.Result) string {
 	return term
 }
 
-func checkTermCase(name string, value gjson.Result) error {
-	if expected := normalizeTermInAnyCase(value); normalizeTerm(jsonscan.GetString(value)) != expected {
+func checkTermCase(name string, value jsonscan.Value) error {
+	if expected := normalizeTermInAnyCase(value); normalizeTerm(value.GetString()) != expected {
 		return newMemberError(name, value, fmt.Sprintf("%q", expected))
 	}
 	return nil
 }
 
-func (event members) checkPackingCase() error {
-	eventType, typeErr := event.findInAnyCase("type")
+func checkPackingCase(event jsonscan.Value) error {
+	eventType, typeErr := findInAnyCase(event, "type")
 	for _, expected := range []string{"AggregationEvent", "AssociationEvent"} {
-		if actual := jsonscan.GetString(eventType); strings.EqualFold(actual, expected) {
-			parent, parentErr := event.findInAnyCase("parentID")
+		if actual := eventType.GetString(); strings.EqualFold(actual, expected) {
+			parent, parentErr := findInAnyCase(event, "parentID")
 			if !parent.Exists() {
 				return nil
 			} else if actual != expected {
@@ -60,22 +57,21 @@ func (event members) checkPackingCase() error {
 	return nil
 }
 
-func (event members) checkHandOverCase() error {
-	step, stepErr := event.findInAnyCase("bizStep")
+func checkHandOverCase(event jsonscan.Value) error {
+	step, stepErr := findInAnyCase(event, "bizStep")
 	role := getHolderRole(normalizeTermInAnyCase(step))
 	if role == "" {
 		return nil
 	}
 	// Once the step is exact, checkHandOver checks these names.
-	parties, _ := event.findInAnyCase(role + "List")
-	var partyTypes []gjson.Result
-	for _, party := range parties.Array() {
-		partyType, _ := mapMembers(party).findInAnyCase("type")
-		partyTypes = append(partyTypes, partyType)
-	}
-	index := slices.IndexFunc(partyTypes, func(partyType gjson.Result) bool { return normalizeTermInAnyCase(partyType) == "possessing_party" })
-	if index < 0 || !parties.IsArray() {
+	parties, _ := findInAnyCase(event, role+"List")
+	if !parties.IsArray() {
 		return nil
 	}
-	return cmp.Or(stepErr, checkTermCase("bizStep", step), checkTermCase("a party's type", partyTypes[index]))
+	for _, party := range parties.VisitChildren {
+		if partyType, _ := findInAnyCase(party, "type"); normalizeTermInAnyCase(partyType) == "possessing_party" {
+			return cmp.Or(stepErr, checkTermCase("bizStep", step), checkTermCase("a party's type", partyType))
+		}
+	}
+	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/tidwall/gjson"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 // CopyGrouper tells apart the events whose payloads have one SharedContent with an eventID. Only an event's first payload lists all its keys.
@@ -39,7 +39,9 @@ type StoredCopy struct {
 
 // DescribeCopy describes the EPCIS event under key at index of an entry, which has position and size.
 func DescribeCopy(position uint64, index int, size EntrySize, key, payload []byte) StoredCopy {
-	lists := summarizeLists(gjson.ParseBytes(payload))
+	document := jsonscan.Parse(payload)
+	defer document.Release()
+	lists := summarizeLists(document.GetRoot())
 	stored := StoredCopy{position: position, index: index, isEntryFull: size.isFull(), key: NormalizeIdentifier(string(key)), objects: ObjectsID{lists.objectsHash, lists.detailsHash}}
 	var fields eventFields
 	_ = json.Unmarshal(payload, &fields) // A member of the wrong type lists no key.

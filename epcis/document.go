@@ -24,11 +24,11 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
 	"golang.org/x/text/transform"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec/textinput"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 // MaxDocumentBytes is the size of the largest document that ReadDocument accepts.
@@ -109,7 +109,9 @@ func ReadUncheckedDocument(reader io.Reader) (*Document, error) {
 			document.checkErrs = append(document.checkErrs, slices.Repeat([]error{err}, index+1-len(document.checkErrs))...)
 		}
 	}
-	if listCount := countEventLists(gjson.ParseBytes(data), "epcisBody") + countEventLists(gjson.ParseBytes(data), "epcisBody", "queryResults", "resultsBody"); listCount > 1 {
+	parsed := jsonscan.Parse(data)
+	defer parsed.Release()
+	if listCount := countEventLists(parsed.GetRoot(), "epcisBody") + countEventLists(parsed.GetRoot(), "epcisBody", "queryResults", "resultsBody"); listCount > 1 {
 		err := fmt.Errorf("the document has eventList %d times; expected one list with all events", listCount)
 		if document.checkErrs = slices.Repeat([]error{err}, len(document.events)); len(document.events) == 0 {
 			return nil, err
@@ -119,11 +121,11 @@ func ReadUncheckedDocument(reader io.Reader) (*Document, error) {
 }
 
 // countEventLists counts the members eventList at path, with names in any case, as encoding/json matches them.
-func countEventLists(object gjson.Result, path ...string) (listCount int) {
-	for name, value := range object.ForEach {
-		if len(path) == 0 && strings.EqualFold(name.Str, "eventList") && value.IsArray() {
+func countEventLists(object jsonscan.Value, path ...string) (listCount int) {
+	for name, value := range object.VisitChildren {
+		if len(path) == 0 && strings.EqualFold(name, "eventList") && value.IsArray() {
 			listCount++
-		} else if len(path) != 0 && strings.EqualFold(name.Str, path[0]) {
+		} else if len(path) != 0 && strings.EqualFold(name, path[0]) {
 			listCount += countEventLists(value, path[1:]...)
 		}
 	}
@@ -224,8 +226,10 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 			members = slices.Insert(members, 0, newMember("@context", document.context))
 		}
 		eventType, sourceType := fields.getLogTypes()
-		addedMembers := append(buildSchemaMembers(document.events[index], fields, members), buildIdentityMembers(document.events[index])...)
 		subjects, sourceKeys := removeRepeatedSubjects(fields.listSubjects())
+		parsed := jsonscan.Parse(document.events[index])
+		addedMembers := append(buildSchemaMembers(parsed.GetRoot(), fields, members), buildIdentityMembers(parsed.GetRoot())...)
+		parsed.Release()
 		for subjectIndex, subject := range subjects {
 			event := LogEvent{Key: NormalizeIdentifier(subject.identifier), SourceKey: sourceKeys[subjectIndex], Type: subject.getLogType(eventType), SourceType: sourceType, isSupplement: subject.isSupplement}
 			if subjectIndex == 0 {

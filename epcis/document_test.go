@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 const (
@@ -71,7 +73,7 @@ func TestPayloadKeepsContextOrderAndSpelling(t *testing.T) {
 	for index, children := range []string{first + "," + second, first, second} {
 		identity := ""
 		if index != 0 {
-			identity = fmt.Sprintf(`,%q:%s`, objectsHashName, buildIdentityMembers(group[0].Payload)[0].value)
+			identity = fmt.Sprintf(`,%q:%s`, objectsHashName, buildIdentityMembers(jsonscan.Parse(group[0].Payload).GetRoot())[0].value)
 		}
 		if expected := fmt.Sprintf(format, children, identity); string(group[index].Payload) != expected {
 			t.Errorf("payload %d is\n%s\nexpected\n%s", index, group[index].Payload, expected)
@@ -166,7 +168,7 @@ func TestFactsFollowTheJourney(t *testing.T) {
 		{LogEvent{Key: "p", Payload: []byte(`{"type":"AggregationEvent","eventTime":"2026-03-04T08:30:00Z","action":"DELETE","parentID":"p"}`)}, Facts{IsParent: true, UnpacksAll: true}},
 	} {
 		actual := parse(testCase.event)
-		actual.Identity, actual.Time = Identity{}, time.Time{}
+		actual.Identity, actual.Time, actual.HasTime = Identity{}, time.Time{}, false
 		if actual != testCase.expected {
 			t.Errorf("%s: got %+v, expected %+v", testCase.event.Payload, actual, testCase.expected)
 		}
@@ -195,17 +197,4 @@ func FuzzAcceptedDocumentGivesValidPayloads(f *testing.F) {
 			}
 		}
 	})
-}
-
-func BenchmarkParseFacts(b *testing.B) {
-	document, err := ReadDocument(bytes.NewReader(readJourney(b)))
-	if err != nil {
-		b.Fatal(err)
-	}
-	event := slices.Collect(document.MapEvent(2))[0]
-	key := []byte(event.Key)
-	b.ReportAllocs()
-	for b.Loop() {
-		ParseFacts(key, event.Payload)
-	}
 }

@@ -1,11 +1,10 @@
 package epcis
 
 import (
+	"bytes"
 	"cmp"
 	"strings"
 	"time"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
@@ -29,8 +28,11 @@ type Facts struct {
 	IsErrorDeclaration bool
 	// IsPlainJSON reports that the payload has no eventID, and a type that is neither one of EPCIS nor the URI of an extension.
 	IsPlainJSON bool
-	// Time is the eventTime, in UTC.
-	Time time.Time
+	// Time is the eventTime, in UTC, if HasTime reports a valid one.
+	Time    time.Time
+	HasTime bool
+	// HolderMember is the member holder, which EPCIS does not define.
+	HolderMember string
 	// Holder is the possessing party after the event: the destination of an accepting,
 	// consigning or receiving step, or the source of a shipping step.
 	Holder string
@@ -54,27 +56,41 @@ type Facts struct {
 }
 
 // ParseFacts returns the facts that payload states about key. It reports false if payload is not
-// an EPCIS event, and then sets only Time, if payload has a valid eventTime. The result depends
+// an EPCIS event, and then sets only HolderMember, HasTime and Time. The result depends
 // only on the arguments, so a view's Reduce may call it.
 func ParseFacts(key, payload []byte) (Facts, bool) {
-	object, isObject := jsonscan.ParseObject(payload, "Time")
-	if !isObject {
+	if !mayHaveFacts(payload) {
 		return Facts{}, false
+	}
+	document := jsonscan.Parse(payload)
+	defer document.Release()
+	return readFacts(key, document.GetRoot())
+}
+
+// mayHaveFacts reports false if payload cannot be an object with a member eventTime or holder. The fragments start with rare bytes.
+func mayHaveFacts(payload []byte) bool {
+	return len(payload) > 0 && (payload[0] == '{' || payload[0] <= ' ') &&
+		(bytes.Contains(payload, []byte("Time")) || bytes.Contains(payload, []byte("lder")) || bytes.Contains(payload, []byte(`\u`)))
+}
+
+// readFacts is ParseFacts for a parsed payload. No string of the result aliases object.
+func readFacts(key []byte, object jsonscan.Value) (facts Facts, isEvent bool) {
+	if !object.IsObject() {
+		return facts, false
 	}
 	fields := readFactFields(object)
+	facts.HolderMember = normalizeToCopy(fields.holder.GetString())
+	if fields.eventTime == "" {
+		return facts, false
+	}
 	eventTime, err := ParseEventTime(fields.eventTime)
 	if err != nil {
-		return Facts{}, false
-	} else if fields.eventType == "" {
-		return Facts{Time: eventTime.UTC()}, false
+		return facts, false
+	} else if facts.Time, facts.HasTime = eventTime.UTC(), true; fields.eventType == "" {
+		return facts, false
 	}
-	facts := Facts{
-		IsErrorDeclaration: fields.isErrorDeclaration,
-		IsPlainJSON:        fields.eventID == "" && !isEventType(fields.eventType),
-		Time:               eventTime.UTC(),
-		Location:           NormalizeIdentifier(fields.location),
-		Disposition:        normalizeTerm(fields.disposition),
-	}
+	facts.IsErrorDeclaration, facts.IsPlainJSON = fields.isErrorDeclaration, fields.eventID == "" && !isEventType(fields.eventType)
+	facts.Location, facts.Disposition = normalizeToCopy(fields.location), strings.Clone(normalizeTerm(fields.disposition))
 	var holders []string
 	switch getHolderRole(fields.step) {
 	case "destination":
@@ -87,7 +103,7 @@ func ParseFacts(key, payload []byte) (Facts, bool) {
 	}
 	facts.Holder = cmp.Or(holders...)
 	facts.setPacking(key, object, &fields)
-	if facts.Holder != "" || facts.Packing != 0 || facts.UnpacksAll || fields.hasHolderMember {
+	if facts.Holder != "" || facts.Packing != 0 || facts.UnpacksAll || fields.holder.Exists() {
 		facts.Identity = computeIdentity(object, fields.eventID, &facts, holders)
 	}
 	return facts, true
@@ -106,10 +122,12 @@ func getHolderRole(step string) string {
 
 // ComputeLooseIdentity returns the Identity.Loose of an event, also if it neither hands over nor packs. It reports false if payload is no EPCIS event.
 func ComputeLooseIdentity(key, payload []byte) (_ Digest, isEvent bool) {
-	facts, isEvent := ParseFacts(key, payload)
+	document := jsonscan.Parse(payload)
+	defer document.Release()
+	object := document.GetRoot()
+	facts, isEvent := readFacts(key, object)
 	if isEvent && facts.Identity.Loose == (Digest{}) {
-		object := gjson.ParseBytes(payload)
-		facts.Identity = computeIdentity(object, jsonscan.GetMemberString(object, "eventID"), &facts, nil)
+		facts.Identity = computeIdentity(object, object.GetMember("eventID").GetString(), &facts, nil)
 	}
 	return facts.Identity.Loose, isEvent
 }
@@ -118,30 +136,30 @@ func ComputeLooseIdentity(key, payload []byte) (_ Digest, isEvent bool) {
 // type counts as absent.
 type factFields struct {
 	eventID, eventType, eventTime, action, step, disposition, parent, location string
-	sources, destinations, childInstances, childQuantities                     gjson.Result
-	isErrorDeclaration, hasHolderMember                                        bool
+	holder, sources, destinations, childInstances, childQuantities             jsonscan.Value
+	isErrorDeclaration                                                         bool
 }
 
 // readFactFields makes one pass without reflection, since every view runs it on every event.
-func readFactFields(object gjson.Result) (fields factFields) {
-	for name, value := range object.ForEach {
-		switch name.Str {
+func readFactFields(object jsonscan.Value) (fields factFields) {
+	for name, value := range object.VisitChildren {
+		switch name {
 		case "eventID":
-			fields.eventID = jsonscan.GetString(value)
+			fields.eventID = value.GetString()
 		case "type":
-			fields.eventType = jsonscan.GetString(value)
+			fields.eventType = value.GetString()
 		case "eventTime":
-			fields.eventTime = jsonscan.GetString(value)
+			fields.eventTime = value.GetString()
 		case "action":
-			fields.action = jsonscan.GetString(value)
+			fields.action = value.GetString()
 		case "bizStep":
-			fields.step = jsonscan.GetString(value)
+			fields.step = value.GetString()
 		case "disposition":
-			fields.disposition = jsonscan.GetString(value)
+			fields.disposition = value.GetString()
 		case "parentID":
-			fields.parent = jsonscan.GetString(value)
+			fields.parent = value.GetString()
 		case "bizLocation":
-			fields.location = jsonscan.GetMemberString(value, "id")
+			fields.location = value.GetMember("id").GetString()
 		case "sourceList":
 			fields.sources = value
 		case "destinationList":
@@ -149,7 +167,7 @@ func readFactFields(object gjson.Result) (fields factFields) {
 		case "errorDeclaration":
 			fields.isErrorDeclaration = value.IsObject()
 		case "holder":
-			fields.hasHolderMember = true
+			fields.holder = value
 		case "childEPCs":
 			fields.childInstances = value
 		case "childQuantityList":
@@ -159,16 +177,16 @@ func readFactFields(object gjson.Result) (fields factFields) {
 	return fields
 }
 
-func (facts *Facts) setPacking(key []byte, event gjson.Result, fields *factFields) {
+func (facts *Facts) setPacking(key []byte, event jsonscan.Value, fields *factFields) {
 	isAssociation := fields.eventType == "AssociationEvent"
 	if (fields.eventType != "AggregationEvent" && !isAssociation) || fields.parent == "" {
 		return
 	}
 	facts.IsAssociation = isAssociation
 	isDelete, normalizedKey := fields.action == "DELETE", NormalizeIdentifier(string(key))
-	switch parent := NormalizeIdentifier(fields.parent); {
+	switch parent := normalizeToCopy(fields.parent); {
 	case parent == normalizedKey:
-		facts.IsParent, facts.UnpacksAll = true, isDelete && !hasElements(fields.childInstances) && !hasElements(fields.childQuantities) && !listsOtherObject(event, parent)
+		facts.IsParent, facts.UnpacksAll = true, isDelete && !fields.childInstances.HasElements() && !fields.childQuantities.HasElements() && !listsOtherObject(event, parent)
 	case isDelete:
 		facts.Container, facts.Packing = parent, Unpacked
 	case fields.action == "ADD", fields.action == "OBSERVE":
@@ -181,13 +199,13 @@ func (facts *Facts) setPacking(key []byte, event gjson.Result, fields *factField
 
 // listsOtherObject reports whether any list of event, such as epcList, names an object besides parent.
 // Each such object that gets a copy of the event counts as a child.
-func listsOtherObject(event gjson.Result, parent string) bool {
-	for name, list := range event.ForEach {
-		if !isObjectList(name.Str) || !list.IsArray() {
+func listsOtherObject(event jsonscan.Value, parent string) bool {
+	for name, list := range event.VisitChildren {
+		if !isObjectList(name) || !list.IsArray() {
 			continue
 		}
-		for _, element := range list.ForEach {
-			if NormalizeIdentifier(jsonscan.GetString(element)) != parent {
+		for _, element := range list.VisitChildren {
+			if NormalizeIdentifier(element.GetString()) != parent {
 				return true
 			}
 		}
@@ -197,18 +215,19 @@ func listsOtherObject(event gjson.Result, parent string) bool {
 
 // listPossessingParties searches a sourceList or destinationList, whose elements name the party in
 // the member memberName.
-func listPossessingParties(list gjson.Result, memberName string) (parties []string) {
+func listPossessingParties(list jsonscan.Value, memberName string) (parties []string) {
 	if !list.IsArray() {
 		return nil
 	}
-	for _, element := range list.ForEach {
-		if normalizeTerm(jsonscan.GetMemberString(element, "type")) == "possessing_party" {
-			parties = append(parties, NormalizeIdentifier(jsonscan.GetMemberString(element, memberName)))
+	for _, element := range list.VisitChildren {
+		if normalizeTerm(element.GetMember("type").GetString()) == "possessing_party" {
+			parties = append(parties, normalizeToCopy(element.GetMember(memberName).GetString()))
 		}
 	}
 	return parties
 }
 
-func hasElements(list gjson.Result) bool {
-	return list.IsArray() && strings.TrimSpace(list.Raw[1:]) != "]"
+// normalizeToCopy is NormalizeIdentifier, whose result does not alias identifier.
+func normalizeToCopy(identifier string) string {
+	return strings.Clone(NormalizeIdentifier(identifier))
 }

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
@@ -68,7 +66,7 @@ var encodingBuffers = sync.Pool{New: func() any { return new([encodingBufferByte
 
 // computeIdentity identifies an event by its eventID, or without one by its members. Writers
 // reuse IDs by mistake, so the facts count in either case. parties has all candidates for facts.Holder.
-func computeIdentity(event gjson.Result, eventID string, facts *Facts, parties []string) (identity Identity) {
+func computeIdentity(event jsonscan.Value, eventID string, facts *Facts, parties []string) (identity Identity) {
 	pooled := encodingBuffers.Get().(*[encodingBufferBytes]byte)
 	defer func() {
 		// The pool must not keep content that may be erased.
@@ -106,9 +104,9 @@ func computeIdentity(event gjson.Result, eventID string, facts *Facts, parties [
 }
 
 // computeDigests encodes an event that has no eventID.
-func (e *canonicalEncoder) computeDigests(event gjson.Result, lists listSummary, holder string) (exact, loose Digest) {
+func (e *canonicalEncoder) computeDigests(event jsonscan.Value, lists listSummary, holder string) (exact, loose Digest) {
 	e.buffer = binary.BigEndian.AppendUint64(e.buffer, lists.objectsHash)
-	e.addMembers(event, func(name string, value gjson.Result) bool {
+	e.addMembers(event, func(name string, value jsonscan.Value) bool {
 		return isIdentifyingMember(name, value) && (name != "bizTransactionList" || !lists.hasTransactionKeys)
 	})
 	loose = computeDigest(e.buffer)
@@ -117,7 +115,7 @@ func (e *canonicalEncoder) computeDigests(event gjson.Result, lists listSummary,
 }
 
 // isIdentifyingMember reports whether a member of an event counts by its value.
-func isIdentifyingMember(name string, value gjson.Result) bool {
+func isIdentifyingMember(name string, value jsonscan.Value) bool {
 	switch name {
 	case "@context", "recordTime", "errorDeclaration", "eventTime", "eventTimeZoneOffset":
 		return false
@@ -143,23 +141,26 @@ type listSummary struct {
 	// hasTransactionKeys reports that the event names business transactions, and no object or class.
 	hasTransactionKeys bool
 	// quantityList is the payload's last list of quantities that has an element.
-	quantityList     gjson.Result
+	quantityList     jsonscan.Value
 	quantityListName string
 }
 
 // hashCanonicalObjects returns the objectsHash that an event whose only object is a quantity has with that as a number, and without
 // empty members. For any other event it returns objectsHash, since all copies must agree, and narrowed ones lack the other elements.
 func (lists *listSummary) hashCanonicalObjects() uint64 {
-	element := lists.quantityList.Get("0")
+	var element jsonscan.Value
+	for _, element = range lists.quantityList.VisitChildren {
+		break
+	}
 	if !element.IsObject() {
 		return lists.objectsHash
 	}
 	var spelledSum, canonicalSum uint64
-	for name, value := range element.ForEach {
-		spelled := hashTexts(hashValue(value, maxValueDepth-2), name.Str)
+	for name, value := range element.VisitChildren {
+		spelled := hashTexts(hashValue(value, maxValueDepth-2), name)
 		spelledSum += spelled
-		if amount, isAmount := parseAmount(value); isAmount && name.Str == "quantity" && value.Type == gjson.String {
-			canonicalSum += hashTexts(hashValue(gjson.Result{Type: gjson.Number, Num: amount}, 0), name.Str)
+		if amount, isAmount := parseAmount(value); isAmount && name == "quantity" && value.GetKind() == jsonscan.String {
+			canonicalSum += hashTexts(hashNumber(amount), name)
 		} else if !isEmptyValue(value) {
 			canonicalSum += spelled
 		}
@@ -173,23 +174,23 @@ func (lists *listSummary) hashCanonicalObjects() uint64 {
 
 // summarizeLists takes the summary of a narrowed copy from its member objectsHashName. Nothing can verify that member,
 // but as a mere input of a digest it makes no payload match one with other members or facts.
-func summarizeLists(event gjson.Result) (lists listSummary) {
+func summarizeLists(event jsonscan.Value) (lists listSummary) {
 	var claim string
-	var transactions gjson.Result
+	var transactions jsonscan.Value
 	hasObject := false
-	for name, value := range event.ForEach {
+	for name, value := range event.VisitChildren {
 		switch {
-		case name.Str == objectsHashName:
-			claim = value.Str
-		case name.Str == "bizTransactionList":
+		case name == objectsHashName:
+			claim = strings.Clone(value.GetString())
+		case name == "bizTransactionList":
 			transactions = value
-		case name.Str == "parentID" && value.Str != "", isObjectList(name.Str) && hasElements(value):
-			if hasObject = true; strings.HasSuffix(name.Str, "uantityList") {
-				lists.quantityList, lists.quantityListName = value, name.Str
+		case name == "parentID" && value.GetString() != "", isObjectList(name) && value.HasElements():
+			if hasObject = true; strings.HasSuffix(name, "uantityList") {
+				lists.quantityList, lists.quantityListName = value, name
 			}
 		}
 	}
-	lists.hasTransactionKeys = !hasObject && hasElements(transactions)
+	lists.hasTransactionKeys = !hasObject && transactions.HasElements()
 	objectsText, detailsHash, hasDetailsField := strings.Cut(claim, ":")
 	objectsHash, err := strconv.ParseUint(cmp.Or(objectsText, "0"), 16, 64)
 	isNarrowed := claim != "" && err == nil
@@ -206,7 +207,7 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 		encoder.addValue("bizTransactionList", "", transactions, maxValueDepth)
 		lists.detailsHash = fmt.Sprintf("%x", computeDigest(encoder.buffer))
 	}
-	isSoleTransaction := lists.hasTransactionKeys && !isNarrowed && !transactions.Get("1").Exists()
+	isSoleTransaction := lists.hasTransactionKeys && !isNarrowed && countChildren(transactions) == 1
 	if isNarrowed && !hasDetailsField {
 		lists.detail = ListDetailUnknown
 	} else if lists.detailsHash != "" && !isSoleTransaction {
@@ -215,17 +216,24 @@ func summarizeLists(event gjson.Result) (lists listSummary) {
 	return lists
 }
 
+func countChildren(value jsonscan.Value) (childCount int) {
+	for range value.VisitChildren {
+		childCount++
+	}
+	return childCount
+}
+
 // hashLinkDetails returns a hash of what normalization drops from the links in the object lists of event, or "" if that is nothing.
-func hashLinkDetails(event gjson.Result) string {
+func hashLinkDetails(event jsonscan.Value) string {
 	var details []string
-	for name, list := range event.ForEach {
+	for name, list := range event.VisitChildren {
 		// Every link has a slash or an escape.
-		if !isObjectList(name.Str) || !strings.ContainsAny(list.Raw, `/\`) {
+		if !isObjectList(name) || !strings.ContainsAny(list.GetRaw(), `/\`) {
 			continue
 		}
-		for _, element := range list.ForEach {
-			if _, detail := splitLink(cmp.Or(jsonscan.GetString(element), jsonscan.GetMemberString(element, "epcClass"))); detail != "" {
-				details = append(details, name.Str+detail)
+		for _, element := range list.VisitChildren {
+			if _, detail := splitLink(cmp.Or(element.GetString(), element.GetMember("epcClass").GetString())); detail != "" {
+				details = append(details, name+detail)
 			}
 		}
 	}
@@ -235,10 +243,9 @@ func hashLinkDetails(event gjson.Result) string {
 	return fmt.Sprintf("%x", Digest{}.Extend(details...))
 }
 
-// buildIdentityMembers returns the members that a narrowed copy of event needs to keep its Identity.
-func buildIdentityMembers(event []byte) []member {
-	object := gjson.ParseBytes(event)
-	if jsonscan.GetMemberString(object, "eventID") != "" || jsonscan.GetMemberString(object, objectsHashName) != "" {
+// buildIdentityMembers returns the members that a narrowed copy of the event object needs to keep its Identity.
+func buildIdentityMembers(object jsonscan.Value) []member {
+	if object.GetMember("eventID").GetString() != "" || object.GetMember(objectsHashName).GetString() != "" {
 		return nil
 	}
 	lists := summarizeLists(object)

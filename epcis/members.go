@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 // member is one name and value of a JSON object. A slice of them keeps the order and the spelling
@@ -18,48 +20,49 @@ type member struct {
 	elements []json.RawMessage
 }
 
-// newMember returns a member without insignificant white space. value must be valid JSON.
+// newMember returns a member without insignificant white space. value must be valid JSON, and the member may alias it.
 func newMember(name string, value []byte) member {
-	var compacted bytes.Buffer
-	_ = json.Compact(&compacted, value) // It fails only on invalid JSON.
-	parsed := member{name: name, value: compacted.Bytes()}
-	_ = json.Unmarshal(parsed.value, &parsed.elements) // It fails only if value is no array.
+	if bytes.ContainsAny(value, " \t\r\n") {
+		var compacted bytes.Buffer
+		_ = json.Compact(&compacted, value) // It fails only on invalid JSON.
+		value = compacted.Bytes()
+	}
+	parsed := member{name: name, value: value}
+	if value[0] == '[' {
+		document := jsonscan.Parse(value)
+		defer document.Release()
+		for _, element := range document.GetRoot().VisitChildren {
+			parsed.elements = append(parsed.elements, json.RawMessage(element.GetRaw()))
+		}
+	}
 	return parsed
 }
 
-var eventFieldList = reflect.VisibleFields(reflect.TypeFor[eventFields]())
+// eventFieldNames are the JSON names of eventFields.
+var eventFieldNames = func() (names []string) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[eventFields]()) {
+		names = append(names, field.Tag.Get("json"))
+	}
+	return names
+}()
 
 // parseMembers splits a valid JSON object. It refuses a repeated member of eventFields, which
 // other parsers might resolve differently. Other names do repeat in published documents.
 func parseMembers(object []byte) ([]member, error) {
-	decoder := json.NewDecoder(bytes.NewReader(object))
-	if _, err := decoder.Token(); err != nil {
-		return nil, err
-	}
-	var members []member
-	seenFields := make(map[int]bool)
-	for decoder.More() {
-		token, err := decoder.Token()
-		if err != nil {
-			return nil, err
-		}
-		name := token.(string)
+	document := jsonscan.Parse(object)
+	defer document.Release()
+	members, isSeen := make([]member, 0, 16), make([]bool, len(eventFieldNames))
+	for name, value := range document.GetRoot().VisitChildren {
 		// encoding/json matches names without regard to case.
-		fieldIndex := slices.IndexFunc(eventFieldList, func(field reflect.StructField) bool {
-			return strings.EqualFold(field.Tag.Get("json"), name)
-		})
-		if fieldIndex >= 0 && seenFields[fieldIndex] {
-			return nil, fmt.Errorf("member %q appears twice", name)
+		if index := slices.IndexFunc(eventFieldNames, func(fieldName string) bool { return strings.EqualFold(fieldName, name) }); index >= 0 {
+			if isSeen[index] {
+				return nil, fmt.Errorf("member %q appears twice", name)
+			} else if eventFieldNames[index] != name {
+				return nil, fmt.Errorf("member %q must be spelled %q", name, eventFieldNames[index])
+			}
+			isSeen[index] = true
 		}
-		if fieldIndex >= 0 && eventFieldList[fieldIndex].Tag.Get("json") != name {
-			return nil, fmt.Errorf("member %q must be spelled %q", name, eventFieldList[fieldIndex].Tag.Get("json"))
-		}
-		seenFields[fieldIndex] = true
-		var value json.RawMessage
-		if err := decoder.Decode(&value); err != nil {
-			return nil, err
-		}
-		members = append(members, newMember(name, value))
+		members = append(members, newMember(name, []byte(value.GetRaw())))
 	}
 	return members, nil
 }

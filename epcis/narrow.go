@@ -5,8 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
@@ -14,11 +12,11 @@ import (
 const transformationIDPrefix = "urn:chainlog:transformation:"
 
 // buildSchemaMembers returns the members that a narrowed copy of event needs to satisfy GS1's schema.
-func buildSchemaMembers(event []byte, fields *eventFields, members []member) (added []member) {
+func buildSchemaMembers(event jsonscan.Value, fields *eventFields, members []member) (added []member) {
 	// A transformation may list only inputs or only outputs if an ID links it to its other parts.
 	if fields.Type == "TransformationEvent" && !slices.ContainsFunc(members, func(m member) bool { return m.name == "transformationID" }) {
-		facts, _ := ParseFacts(nil, event)
-		return []member{newMember("transformationID", encodeString(transformationIDPrefix+strconv.FormatUint(hashTransformation(gjson.ParseBytes(event), &facts), 16)))}
+		facts, _ := readFacts(nil, event)
+		return []member{newMember("transformationID", encodeString(transformationIDPrefix+strconv.FormatUint(hashTransformation(event, &facts), 16)))}
 	}
 	// An event without any object is valid only with the empty lists of its type.
 	listNames := []string{"epcList", "quantityList"}
@@ -37,8 +35,8 @@ func buildSchemaMembers(event []byte, fields *eventFields, members []member) (ad
 }
 
 // isGeneratedMember reports whether narrowing added the member.
-func isGeneratedMember(name string, value gjson.Result) bool {
-	return name == objectsHashName || (name == "transformationID" && strings.HasPrefix(value.Str, transformationIDPrefix))
+func isGeneratedMember(name string, value jsonscan.Value) bool {
+	return name == objectsHashName || (name == "transformationID" && strings.HasPrefix(value.GetString(), transformationIDPrefix))
 }
 
 // SharedContent is what all payloads that MapEvent yields for one event have in common.
@@ -53,20 +51,22 @@ type SharedContent struct {
 
 // ParseSharedContent reports false if payload is not an EPCIS event.
 func ParseSharedContent(payload []byte) (content SharedContent, isEvent bool) {
-	object, isObject := jsonscan.ParseObject(payload, "Time")
-	if !isObject || jsonscan.GetMemberString(object, "eventTime") == "" || jsonscan.GetMemberString(object, "type") == "" {
+	document := jsonscan.Parse(payload)
+	defer document.Release()
+	object := document.GetRoot()
+	if object.GetMember("eventTime").GetString() == "" || object.GetMember("type").GetString() == "" {
 		return content, false
 	}
 	lists := summarizeLists(object)
-	if content.HasEventID = jsonscan.GetMemberString(object, "eventID") != ""; !content.HasEventID {
+	if content.HasEventID = object.GetMember("eventID").GetString() != ""; !content.HasEventID {
 		content.hash = lists.objectsHash
 		if lists.hasTransactionKeys {
 			content.transactionsHash = lists.detailsHash
 		}
 	}
-	for name, value := range object.ForEach {
-		if !isObjectList(name.Str) && (name.Str != "bizTransactionList" || !lists.hasTransactionKeys) && !isGeneratedMember(name.Str, value) {
-			content.hash += hashTexts(0, name.Str, value.Raw)
+	for name, value := range object.VisitChildren {
+		if !isObjectList(name) && (name != "bizTransactionList" || !lists.hasTransactionKeys) && !isGeneratedMember(name, value) {
+			content.hash += hashTexts(0, name, value.GetRaw())
 		}
 	}
 	return content, true

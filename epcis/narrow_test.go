@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidwall/gjson"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 func mapEventMembers(t *testing.T, members string) []LogEvent {
@@ -22,11 +22,11 @@ func TestNarrowedTransformationsShareATransformationID(t *testing.T) {
 	events := mapEventMembers(t, members)
 	wholeFacts, _ := ParseFacts(nil, events[0].Payload)
 	wholeHash, _ := ParseSharedContent(events[0].Payload)
-	expectedID := gjson.GetBytes(events[1].Payload, "transformationID").Str
+	expectedID := getMember(events[1].Payload, "transformationID").GetString()
 	for _, event := range events[1:] {
 		facts, _ := ParseFacts(nil, event.Payload)
 		hash, isEvent := ParseSharedContent(event.Payload)
-		if id := gjson.GetBytes(event.Payload, "transformationID").Str; id == "" || id != expectedID || facts != wholeFacts || !isEvent || hash != wholeHash {
+		if id := getMember(event.Payload, "transformationID").GetString(); id == "" || id != expectedID || facts != wholeFacts || !isEvent || hash != wholeHash {
 			t.Errorf("payload %s: expected transformationID %q, and the facts and content hash of the whole event", event.Payload, expectedID)
 		}
 	}
@@ -79,7 +79,7 @@ func TestSharedContentIsEqualOnlyForCopiesOfOneEvent(t *testing.T) {
 
 func TestNarrowedEventWithoutObjectsKeepsItsEmptyList(t *testing.T) {
 	events := mapEventMembers(t, `"type":"ObjectEvent","action":"OBSERVE","epcList":[],"bizTransactionList":[{"bizTransaction":"urn:a"},{"bizTransaction":"urn:b"}]`)
-	if !gjson.GetBytes(events[1].Payload, "epcList").IsArray() {
+	if !getMember(events[1].Payload, "epcList").IsArray() {
 		t.Errorf("payload %s has no epcList", events[1].Payload)
 	}
 }
@@ -89,4 +89,8 @@ func TestErrorDeclarationHasNoTypeThatEndsAShipment(t *testing.T) {
 	if event.Type != "destroying.errorDeclaration" || event.SourceType != "destroying" {
 		t.Errorf("Type = %q and SourceType = %q, expected destroying.errorDeclaration and destroying", event.Type, event.SourceType)
 	}
+}
+
+func getMember(payload []byte, name string) jsonscan.Value {
+	return jsonscan.Parse(payload).GetRoot().GetMember(name)
 }

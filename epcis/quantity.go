@@ -2,8 +2,8 @@ package epcis
 
 import (
 	"regexp"
-
-	"github.com/tidwall/gjson"
+	"strconv"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
@@ -25,8 +25,8 @@ const maxAmount = 1e15
 // findQuantity returns what childQuantityList says of a normalized key. isListed is false if it lacks the key, or childEPCs has it.
 // A packing in several units has no amount, and an unpacking in several counts only the first, so neither understates what remains.
 func (fields *factFields) findQuantity(key string) (total Quantity, isListed bool) {
-	for _, element := range fields.childQuantities.ForEach {
-		if NormalizeIdentifier(jsonscan.GetMemberString(element, "epcClass")) != key {
+	for _, element := range fields.childQuantities.VisitChildren {
+		if NormalizeIdentifier(element.GetMember("epcClass").GetString()) != key {
 			continue
 		}
 		switch part := parseQuantity(element); {
@@ -41,8 +41,8 @@ func (fields *factFields) findQuantity(key string) (total Quantity, isListed boo
 	if !isListed {
 		return Quantity{}, false
 	}
-	for _, element := range fields.childInstances.ForEach {
-		if NormalizeIdentifier(jsonscan.GetString(element)) == key {
+	for _, element := range fields.childInstances.VisitChildren {
+		if NormalizeIdentifier(element.GetString()) == key {
 			return Quantity{}, false
 		}
 	}
@@ -50,12 +50,12 @@ func (fields *factFields) findQuantity(key string) (total Quantity, isListed boo
 	return total, true
 }
 
-func parseQuantity(element gjson.Result) (parsed Quantity) {
-	for name, value := range element.ForEach {
-		if name.Str == "quantity" && value.Type != gjson.Null {
+func parseQuantity(element jsonscan.Value) (parsed Quantity) {
+	for name, value := range element.VisitChildren {
+		if name == "quantity" && value.GetKind() != jsonscan.Null {
 			// An invalid amount is 0, which unpacks nothing.
 			amount, _ := parseAmount(value)
-			parsed = Quantity{HasAmount: true, Amount: min(amount, maxAmount), Unit: jsonscan.GetMemberString(element, "uom")}
+			parsed = Quantity{HasAmount: true, Amount: min(amount, maxAmount), Unit: strings.Clone(element.GetMember("uom").GetString())}
 		}
 	}
 	return parsed
@@ -64,9 +64,11 @@ func parseQuantity(element gjson.Result) (parsed Quantity) {
 var decimalPattern = regexp.MustCompile(`^\d+(?:\.\d+)?$`)
 
 // parseAmount takes a number from 0, or a string of decimal digits. It returns 0 for anything else.
-func parseAmount(value gjson.Result) (amount float64, isAmount bool) {
-	if value.Type == gjson.Number && value.Num >= 0 || value.Type == gjson.String && decimalPattern.MatchString(value.Str) {
-		return max(value.Float(), 0), true
+func parseAmount(value jsonscan.Value) (amount float64, isAmount bool) {
+	if text := value.GetString(); text != "" && decimalPattern.MatchString(text) {
+		amount, _ = strconv.ParseFloat(text, 64) // An overflow gives infinity.
+		return amount, true
 	}
-	return 0, false
+	amount = value.GetNumber()
+	return max(amount, 0), value.GetKind() == jsonscan.Number && amount >= 0
 }

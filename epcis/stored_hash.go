@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
@@ -16,45 +14,47 @@ import (
 // They are 64-bit sums, and only inputs of an Identity.
 
 // hashTransformation returns the number in a generated transformationID.
-func hashTransformation(event gjson.Result, facts *Facts) uint64 {
-	eventID := jsonscan.GetMemberString(event, "eventID")
+func hashTransformation(event jsonscan.Value, facts *Facts) uint64 {
+	eventID := event.GetMember("eventID").GetString()
 	sum := hashTexts(uint64(facts.Time.UnixNano()), eventID, facts.Holder, "", "0", "false")
 	if eventID != "" {
 		return sum
 	}
-	for name, value := range event.ForEach {
-		if isIdentifyingMember(name.Str, value) {
-			sum += hashTexts(hashValue(value, maxValueDepth), name.Str)
+	for name, value := range event.VisitChildren {
+		if isIdentifyingMember(name, value) {
+			sum += hashTexts(hashValue(value, maxValueDepth), name)
 		}
 	}
 	return sum + summarizeLists(event).objectsHash
 }
 
 // hashObjects covers the normalized identifiers and the quantities in the object lists of event.
-func hashObjects(event gjson.Result) (sum uint64) {
-	for name, value := range event.ForEach {
-		if isObjectList(name.Str) && value.Get("0").Exists() {
-			sum += hashTexts(hashValue(value, maxValueDepth), name.Str)
+func hashObjects(event jsonscan.Value) (sum uint64) {
+	for name, value := range event.VisitChildren {
+		if isObjectList(name) && value.HasElements() {
+			sum += hashTexts(hashValue(value, maxValueDepth), name)
 		}
 	}
 	return sum
 }
 
 // hashValue ignores the order of members and elements, and takes every string for an identifier.
-func hashValue(value gjson.Result, depth int) (sum uint64) {
+func hashValue(value jsonscan.Value, depth int) (sum uint64) {
 	switch {
-	case value.Type == gjson.Number:
-		return hashTexts(math.Float64bits(value.Num))
-	case value.Type == gjson.String:
-		return hashTexts(0, normalizeStored(normalizeTerm(jsonscan.GetString(value))))
-	case value.Type != gjson.JSON, depth == 0:
-		return hashTexts(1, value.Raw)
+	case value.GetKind() == jsonscan.Number:
+		return hashNumber(value.GetNumber())
+	case value.GetKind() == jsonscan.String:
+		return hashTexts(0, normalizeStored(normalizeTerm(value.GetString())))
+	case !value.IsObject() && !value.IsArray(), depth == 0:
+		return hashTexts(1, value.GetRaw())
 	}
-	for name, element := range value.ForEach {
-		sum += hashTexts(hashValue(element, depth-1), name.Str)
+	for name, element := range value.VisitChildren {
+		sum += hashTexts(hashValue(element, depth-1), name)
 	}
 	return sum
 }
+
+func hashNumber(number float64) uint64 { return hashTexts(math.Float64bits(number)) }
 
 // normalizeStored is NormalizeIdentifier for only GS1 identifiers whose scheme is in lower case.
 func normalizeStored(identifier string) string {

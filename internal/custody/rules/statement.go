@@ -68,8 +68,8 @@ func parseStatement(event *Event) (s statement) {
 		}
 		return s
 	}
-	holder, timeText := parseHolder(event.Payload)
 	facts, isEPCIS := epcis.ParseFacts(event.Key, event.Payload)
+	holder := facts.HolderMember
 	if s.isDeclaration = facts.IsErrorDeclaration; holder != "" {
 		facts.Holder = holder
 	} else if !isEPCIS {
@@ -91,34 +91,15 @@ func parseStatement(event *Event) (s statement) {
 				s.identity.Canonical = s.identity.Canonical.Extend(holder)
 			}
 		}
-	} else if holder != "" && timeText != "" {
-		if eventTime, err := epcis.ParseEventTime(timeText); err == nil {
-			s.setEventTime(eventTime)
-			s.identity.Loose = epcis.Digest{}.Extend(strconv.FormatInt(eventTime.UnixNano(), 10), holder)
-			// Only a payload with a type can be a declaration, so only its other members matter.
-			if s.identity.Exact, s.identity.isPlain = s.identity.Loose, isEPCIS; isEPCIS {
-				s.identity.Exact = facts.Identity.Exact.Extend(holder)
-			}
+	} else if holder != "" && facts.HasTime {
+		s.setEventTime(facts.Time)
+		s.identity.Loose = epcis.Digest{}.Extend(strconv.FormatInt(facts.Time.UnixNano(), 10), holder)
+		// Only a payload with a type can be a declaration, so only its other members matter.
+		if s.identity.Exact, s.identity.isPlain = s.identity.Loose, isEPCIS; isEPCIS {
+			s.identity.Exact = facts.Identity.Exact.Extend(holder)
 		}
 	}
 	return s
-}
-
-// parseHolder returns the members holder, normalized, and eventTime of a payload that has a holder.
-func parseHolder(payload []byte) (holder, eventTime string) {
-	object, isObject := jsonscan.ParseObject(payload, "lder")
-	if !isObject {
-		return "", ""
-	}
-	for name, value := range object.ForEach {
-		switch name.Str {
-		case "holder":
-			holder = jsonscan.GetString(value)
-		case "eventTime":
-			eventTime = jsonscan.GetString(value)
-		}
-	}
-	return epcis.NormalizeIdentifier(holder), eventTime
 }
 
 func (s *statement) addClaims(facts *epcis.Facts) {

@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 // ErrLaterCondition reports a condition that is not on an entry's first event.
@@ -20,8 +19,10 @@ func ParseEvents(document []byte) (events []entry.Event, ifLastPosition *uint64,
 	if document = bytes.Trim(document, whiteSpace); document[0] != '[' {
 		document = append(append([]byte{'['}, document...), ']')
 	}
-	for _, value := range gjson.ParseBytes(document).ForEach {
-		event, err := parseEvent([]byte(value.Raw))
+	parsed := jsonscan.Parse(document)
+	defer parsed.Release()
+	for _, value := range parsed.GetRoot().VisitChildren {
+		event, err := parseEvent([]byte(value.GetRaw()))
 		if len(events) == 0 {
 			ifLastPosition = event.IfLastPosition
 		} else if event.IfLastPosition != nil {

@@ -13,11 +13,11 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
 	"golang.org/x/text/transform"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec/textinput"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 const (
@@ -119,12 +119,9 @@ func (r Reader) ReadEvent() (Event, error) {
 
 // IsValid is json.Valid at several times its speed, and also requires UTF-8.
 func IsValid(data []byte) bool {
-	// gjson recurses without a limit, so input that could nest deeply goes to encoding/json.
-	const maxNestingDepth = 10000
-	if len(data) > maxNestingDepth && bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) > maxNestingDepth {
-		return utf8.Valid(data) && json.Valid(data)
-	}
-	return utf8.Valid(data) && gjson.ValidBytes(data)
+	document := jsonscan.Parse(data)
+	defer document.Release()
+	return document.GetRoot().Exists() && utf8.Valid(data)
 }
 
 // explainInvalidLine returns why line is not one JSON object.
@@ -147,13 +144,15 @@ func explainInvalidLine(line []byte) error {
 }
 
 func parseEvent(line []byte) (Event, error) {
-	if line[0] != '{' || !IsValid(line) {
+	document := jsonscan.Parse(line)
+	defer document.Release()
+	if !document.GetRoot().IsObject() || !utf8.Valid(line) {
 		return Event{}, explainInvalidLine(line)
 	}
-	var key, eventType, payload, condition, id gjson.Result
-	for name, value := range gjson.ParseBytes(line).ForEach {
-		var member *gjson.Result
-		switch name.Str {
+	var key, eventType, payload, condition, id jsonscan.Value
+	for name, value := range document.GetRoot().VisitChildren {
+		var member *jsonscan.Value
+		switch name {
 		case "key":
 			member = &key
 		case "type":
@@ -166,10 +165,10 @@ func parseEvent(line []byte) (Event, error) {
 			member = &id
 		default:
 			// It would be neither signed nor stored.
-			return Event{}, fmt.Errorf("unknown member %.40q; each line must be %s", name.Str, lineFormat)
+			return Event{}, fmt.Errorf("unknown member %.40q; each line must be %s", name, lineFormat)
 		}
 		if member.Exists() {
-			return Event{}, fmt.Errorf("%q appears twice", name.Str)
+			return Event{}, fmt.Errorf("%q appears twice", name)
 		}
 		*member = value
 	}
@@ -177,13 +176,13 @@ func parseEvent(line []byte) (Event, error) {
 	typeText, typeErr := decodeText("type", eventType)
 	lastPosition, conditionErr := decodeCondition(condition)
 	idText, idErr := decodeID(id)
-	event := entry.Event{Type: typeText, Key: []byte(keyText), Payload: []byte(cmp.Or(payload.Raw, "null"))}
+	event := entry.Event{Type: typeText, Key: []byte(keyText), Payload: []byte(cmp.Or(payload.GetRaw(), "null"))}
 	return Event{event, lastPosition, idText}, cmp.Or(keyErr, typeErr, conditionErr, idErr)
 }
 
 // decodeID takes an unsigned integer as the string of its digits.
-func decodeID(value gjson.Result) (id string, err error) {
-	if id = strings.Clone(value.Raw); strings.Trim(id, "0123456789") != "" {
+func decodeID(value jsonscan.Value) (id string, err error) {
+	if id = strings.Clone(value.GetRaw()); strings.Trim(id, "0123456789") != "" {
 		id, err = decodeText("id", value)
 	}
 	if len(id) > maxIDBytes {
@@ -193,30 +192,30 @@ func decodeID(value gjson.Result) (id string, err error) {
 }
 
 // decodeCondition refuses null, which is what a script writes when it has failed to read a position.
-func decodeCondition(value gjson.Result) (*uint64, error) {
+func decodeCondition(value jsonscan.Value) (*uint64, error) {
 	if !value.Exists() {
 		return nil, nil
 	}
-	position, err := strconv.ParseUint(value.Raw, 10, 64)
+	position, err := strconv.ParseUint(value.GetRaw(), 10, 64)
 	if err != nil {
-		return nil, fmt.Errorf(`"if_last_position" is %.40s; it must be a position without quotes, or 0 for a key without events`, value.Raw)
+		return nil, fmt.Errorf(`"if_last_position" is %.40s; it must be a position without quotes, or 0 for a key without events`, value.GetRaw())
 	}
 	return &position, nil
 }
 
 // decodeText returns a member's value, which must be a string that is not empty.
-func decodeText(name string, value gjson.Result) (text string, err error) {
+func decodeText(name string, value jsonscan.Value) (text string, err error) {
 	switch {
 	case !value.Exists():
 		return "", fmt.Errorf("%q is missing; each line must be %s", name, lineFormat)
-	case value.Type != gjson.String || value.Raw == `""`:
-		return "", fmt.Errorf("%q is %.40s; it must be a string in quotes, and not empty", name, value.Raw)
-	case !strings.ContainsRune(value.Raw, '\\'):
-		return strings.Clone(value.Str), nil
+	case value.GetKind() != jsonscan.String || value.GetRaw() == `""`:
+		return "", fmt.Errorf("%q is %.40s; it must be a string in quotes, and not empty", name, value.GetRaw())
+	case !strings.ContainsRune(value.GetRaw(), '\\'):
+		return strings.Clone(value.GetString()), nil
 	}
 	// Decoding turns an unpaired surrogate into U+FFFD, which would merge distinct keys.
-	if json.Unmarshal([]byte(value.Raw), &text) != nil || strings.ContainsRune(text, utf8.RuneError) {
-		return "", fmt.Errorf("%q is %.40s, which has an invalid Unicode escape", name, value.Raw)
+	if json.Unmarshal([]byte(value.GetRaw()), &text) != nil || strings.ContainsRune(text, utf8.RuneError) {
+		return "", fmt.Errorf("%q is %.40s, which has an invalid Unicode escape", name, value.GetRaw())
 	}
 	return text, nil
 }

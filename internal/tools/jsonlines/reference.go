@@ -9,9 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
 // Reference names all events of Key or, if Position is not 0, one event. Its other fields are zero unless they were given.
@@ -49,15 +48,17 @@ func parseJSONReference(line []byte) (reference Reference, err error) {
 	if !IsValid(line) {
 		return reference, errors.New("it begins like JSON, but is not one JSON string or object")
 	}
-	value := gjson.ParseBytes(line)
+	document := jsonscan.Parse(line)
+	defer document.Release()
+	value := document.GetRoot()
 	if !value.IsObject() {
 		reference.Key, err = decodeText("key", value)
 		return reference, err
 	}
 	hasMember := map[string]bool{}
-	for rawName, member := range value.ForEach {
+	for rawName, member := range value.VisitChildren {
 		// An ignored "Position" would widen the line to its whole key.
-		name := strings.ToLower(strings.TrimSpace(rawName.Str))
+		name := strings.ToLower(strings.TrimSpace(rawName))
 		if hasMember[name] {
 			return reference, fmt.Errorf("%.40q appears twice", name)
 		}
@@ -82,31 +83,31 @@ func parseJSONReference(line []byte) (reference Reference, err error) {
 	return reference, nil
 }
 
-func (r *Reference) setMember(name string, value gjson.Result) (err error) {
+func (r *Reference) setMember(name string, value jsonscan.Value) (err error) {
 	switch name {
 	case "key":
 		// The commands print null for a key that is not UTF-8.
-		if value.Type != gjson.Null {
+		if value.GetKind() != jsonscan.Null {
 			r.Key, err = decodeText(name, value)
 		}
 		return err
 	case "shard":
-		r.Shard, err = entry.ParseShardName(value.Str)
+		r.Shard, err = entry.ParseShardName(strings.Clone(value.GetString()))
 	case "position":
-		if r.Position, err = strconv.ParseUint(value.Raw, 10, 64); r.Position == 0 {
+		if r.Position, err = strconv.ParseUint(value.GetRaw(), 10, 64); r.Position == 0 {
 			err = cmp.Or(err, strconv.ErrRange)
 		}
 	case "index":
 		var index uint64
-		index, err = strconv.ParseUint(value.Raw, 10, 16)
+		index, err = strconv.ParseUint(value.GetRaw(), 10, 16)
 		r.Index = new(int(index))
 	case "key_hash":
-		err = r.KeyHash.UnmarshalText([]byte(value.Str))
+		err = r.KeyHash.UnmarshalText([]byte(value.GetString()))
 	case "chain_hash":
-		err = r.ChainHash.UnmarshalText([]byte(value.Str))
+		err = r.ChainHash.UnmarshalText([]byte(value.GetString()))
 	}
 	if err != nil {
-		return fmt.Errorf("%q is %.80s; expected a value as 'chainlog history --json' prints it", name, value.Raw)
+		return fmt.Errorf("%q is %.80s; expected a value as 'chainlog history --json' prints it", name, value.GetRaw())
 	}
 	return nil
 }
