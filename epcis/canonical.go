@@ -96,8 +96,9 @@ func (e *canonicalEncoder) sortParts(offsets []int) {
 
 // normalizeString returns the canonical form of text, and the result of splitLink unless that goes to linkDetails.
 func (e *canonicalEncoder) normalizeString(eventMember, name, text string) (normalized, detail string) {
-	switch eventMember + "." + name {
-	case "parentID.parentID", "readPoint.id", "bizLocation.id", "sourceList.source", "destinationList.destination":
+	type path struct{ eventMember, name string }
+	switch (path{eventMember, name}) {
+	case path{"parentID", "parentID"}, path{"readPoint", "id"}, path{"bizLocation", "id"}, path{"sourceList", "source"}, path{"destinationList", "destination"}:
 		if normalized, detail = splitLink(text); detail != "" && !e.keepsRedundancy {
 			_, remainder := splitLink(removeLinkStem(text, normalized))
 			detail, e.hasOmittedRedundancy = remainder, e.hasOmittedRedundancy || remainder != detail
@@ -106,11 +107,11 @@ func (e *canonicalEncoder) normalizeString(eventMember, name, text string) (norm
 			e.linkDetails = append(e.linkDetails, eventMember+detail)
 		}
 		return normalized, ""
-	case "bizTransactionList.type":
+	case path{"bizTransactionList", "type"}:
 		text = trimAnyPrefix(text, transactionTypePrefixes)
-	case "sensorElementList.type", "sensorElementList.exception", "sensorElementList.component":
+	case path{"sensorElementList", "type"}, path{"sensorElementList", "exception"}, path{"sensorElementList", "component"}:
 		text = trimAnyPrefix(text, sensorTermPrefixes)
-	case "sensorElementList.time", "sensorElementList.startTime", "sensorElementList.endTime":
+	case path{"sensorElementList", "time"}, path{"sensorElementList", "startTime"}, path{"sensorElementList", "endTime"}:
 		if parsed, err := ParseEventTime(text); err == nil {
 			text = parsed.UTC().Format(time.RFC3339Nano)
 		}

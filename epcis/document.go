@@ -146,11 +146,11 @@ func checkDocumentEvent(fields *eventFields, event json.RawMessage) error {
 
 // validateEvent fails unless the event at index parses, and each of its log events fits in an entry.
 func (document *Document) validateEvent(index int) (*eventFields, error) {
-	fields, _, err := parseEvent(document.events[index])
+	fields, members, err := parseEvent(document.events[index])
 	if err != nil {
 		return nil, err
 	}
-	for event := range document.MapEvent(index) {
+	for event := range document.mapParsedEvent(index, fields, members) {
 		if err := event.checkLimits(); err != nil {
 			return nil, fmt.Errorf("key %.80q: %w", event.Key, err)
 		}
@@ -220,6 +220,13 @@ func (document *Document) MapEvent(index int) iter.Seq[LogEvent] {
 	return func(yield func(LogEvent) bool) {
 		// ReadDocument has validated the event.
 		fields, members, _ := parseEvent(document.events[index])
+		document.mapParsedEvent(index, fields, members)(yield)
+	}
+}
+
+// mapParsedEvent is MapEvent for the results of parseEvent. It modifies members, so its result can be used once.
+func (document *Document) mapParsedEvent(index int, fields *eventFields, members []member) iter.Seq[LogEvent] {
+	return func(yield func(LogEvent) bool) {
 		// The repository that receives an event sets recordTime, so it is not the writer's to sign.
 		members = slices.DeleteFunc(members, func(member member) bool { return member.name == "recordTime" })
 		if document.context != nil && !slices.ContainsFunc(members, func(member member) bool { return member.name == "@context" }) {

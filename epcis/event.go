@@ -106,6 +106,10 @@ var vocabularyPrefixes = []string{
 func normalizeTerm(term string) string { return trimAnyPrefix(term, vocabularyPrefixes) }
 
 func trimAnyPrefix(term string, prefixes []string) string {
+	// Every prefix has a colon.
+	if strings.IndexByte(term, ':') < 0 {
+		return term
+	}
 	for _, prefix := range prefixes {
 		if bareTerm, found := strings.CutPrefix(term, prefix); found {
 			return bareTerm

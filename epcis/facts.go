@@ -229,5 +229,9 @@ func listPossessingParties(list jsonscan.Value, memberName string) (parties []st
 
 // normalizeToCopy is NormalizeIdentifier, whose result does not alias identifier.
 func normalizeToCopy(identifier string) string {
-	return strings.Clone(NormalizeIdentifier(identifier))
+	normalized := NormalizeIdentifier(identifier)
+	if strings.HasSuffix(identifier, normalized) {
+		return strings.Clone(normalized)
+	}
+	return normalized
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"net/url"
 	"strings"
+	"unsafe"
 )
 
 const digitalLinkPrefix = "https://id.gs1.org/"
@@ -86,10 +87,26 @@ func NormalizeIdentifier(identifier string) string {
 	return cmp.Or(convertSpelling(foldScheme(identifier), shortNames), identifier)
 }
 
+// isPlainLink reports whether identifier is a link on id.gs1.org to an alphanumeric value, or to a 14-digit GTIN with
+// an alphanumeric serial number or lot. Such a link is either canonical or invalid, so normalization keeps it.
+func isPlainLink(identifier string) bool {
+	const gtinLength = 14
+	path, isLink := strings.CutPrefix(identifier, digitalLinkPrefix)
+	if !isLink {
+		return false
+	}
+	primary, value, _ := strings.Cut(path, "/")
+	if primary != "01" {
+		return isNumeric(primary) && isAlphanumeric(value)
+	}
+	return len(value) > gtinLength+len("/21/") && isNumeric(value[:gtinLength]) &&
+		(value[gtinLength:][:4] == "/21/" || value[gtinLength:][:4] == "/10/") && isAlphanumeric(value[gtinLength+4:])
+}
+
 // NormalizeKey is NormalizeIdentifier for an event's key. It returns key itself if that is canonical.
 func NormalizeKey(key []byte) []byte {
 	// Writers and replicas call this for each event, so the common keys are not parsed.
-	if bytes.IndexByte(key, ':') < 0 || isPlainLink(key) {
+	if bytes.IndexByte(key, ':') < 0 || isPlainLink(unsafe.String(unsafe.SliceData(key), len(key))) {
 		return key
 	}
 	if canonical := NormalizeIdentifier(string(key)); canonical != string(key) {
@@ -121,12 +138,14 @@ func foldScheme(identifier string) string {
 	return cmp.Or(string(folded), identifier)
 }
 
-// convertSpelling returns the Digital Link of a GS1 identifier, or "" for any other string.
+// convertSpelling returns the Digital Link of a GS1 identifier. For any other string it returns "" or that string.
 func convertSpelling(identifier string, names map[string]string) string {
 	var link string
 	switch {
 	case strings.HasPrefix(identifier, "urn:epc:"):
 		link = convertURN(identifier)
+	case isPlainLink(identifier):
+		link = identifier
 	case strings.HasPrefix(identifier, "https://"), strings.HasPrefix(identifier, "http://"):
 		// A path before a numeric key may look like a short name.
 		if link = convertDigitalLink(identifier, nil); link == "" {
@@ -136,14 +155,15 @@ func convertSpelling(identifier string, names map[string]string) string {
 	return link
 }
 
-// convertURN returns the Digital Link of an instance, class or pattern URN, or "" if it has none.
+// linkBufferBytes fits the usual link, which is then built on the stack.
+const linkBufferBytes = 96
+
+// convertURN returns the Digital Link of an instance, class or pattern URN, or "" if it has none. urn starts with "urn:epc:".
 func convertURN(urn string) string {
-	fields := strings.SplitN(urn, ":", 5)
-	if len(fields) != 5 {
-		return ""
-	}
-	scheme, isKnown := schemes[fields[3]]
-	body, err := url.PathUnescape(fields[4])
+	kind, remainder, _ := strings.Cut(urn[len("urn:epc:"):], ":")
+	schemeName, body, _ := strings.Cut(remainder, ":")
+	scheme, isKnown := schemes[schemeName]
+	body, err := url.PathUnescape(body)
 	if !isKnown || err != nil {
 		return ""
 	}
@@ -152,8 +172,8 @@ func convertURN(urn string) string {
 	if scheme.hasSerial {
 		reference, serial, _ = strings.Cut(reference, ".")
 	}
-	key := buildKey(scheme, company, reference)
-	if key == "" {
+	link, isValid := appendKey(appendLinkStart(make([]byte, 0, linkBufferBytes), scheme.primary), scheme, company, reference)
+	if !isValid {
 		return ""
 	}
 	if scheme.primary == "8006" {
@@ -161,11 +181,10 @@ func convertURN(urn string) string {
 		if len(pieceTotalAndSerial) != 3 {
 			return ""
 		}
-		key += pieceTotalAndSerial[0] + pieceTotalAndSerial[1]
-		serial = pieceTotalAndSerial[2]
+		link, serial = appendSegment(link, pieceTotalAndSerial[0]+pieceTotalAndSerial[1]), pieceTotalAndSerial[2]
 	}
 	switch {
-	case fields[2] == "idpat":
+	case kind == "idpat":
 		if serial != "*" {
 			return ""
 		}
@@ -174,33 +193,29 @@ func convertURN(urn string) string {
 		return ""
 	}
 	if scheme.qualifier == "" {
-		return formatDigitalLink(scheme.primary, key+serial, "", "")
+		return string(appendSegment(link, serial))
 	}
-	return formatDigitalLink(scheme.primary, key, scheme.qualifier, serial)
+	return string(appendQualifier(link, scheme.qualifier, serial))
 }
 
-// buildKey joins the company prefix and the reference, or returns "" if they do not fit scheme.
-func buildKey(scheme scheme, company, reference string) string {
+// appendKey appends the key that the company prefix and the reference give. It reports false if they do not fit scheme.
+func appendKey(link []byte, scheme scheme, company, reference string) (_ []byte, isValid bool) {
 	if !isNumeric(company) {
-		return ""
+		return nil, false
+	} else if scheme.digitCount == 0 {
+		return appendSegment(append(link, company...), reference), reference != ""
+	} else if len(company)+len(reference) != scheme.digitCount || !isNumeric(reference) && (reference != "" || scheme.hasIndicator) {
+		return nil, false
 	}
-	key := company + reference
-	if scheme.digitCount == 0 {
-		if reference == "" {
-			return ""
-		}
-		return key
-	}
-	if len(key) != scheme.digitCount || !isNumeric(key) || (scheme.hasIndicator && reference == "") {
-		return ""
+	keyOffset := len(link)
+	if scheme.primary == "8003" {
+		link = append(link, '0')
 	}
 	if scheme.hasIndicator {
-		key = reference[:1] + company + reference[1:]
+		link, reference = append(link, reference[0]), reference[1:]
 	}
-	if scheme.primary == "8003" {
-		key = "0" + key
-	}
-	return key + computeCheckDigit(key)
+	link = append(append(link, company...), reference...)
+	return append(link, computeCheckDigit(link[keyOffset:])), true
 }
 
 // convertDigitalLink returns the normalized form of link, or "" if its path holds no GS1 key.
@@ -228,7 +243,7 @@ func convertDigitalLink(link string, names map[string]string) string {
 			if !ok {
 				return ""
 			}
-			return formatDigitalLink(primary, key, qualifier, value)
+			return string(appendQualifier(appendSegment(appendLinkStart(make([]byte, 0, linkBufferBytes), primary), key), qualifier, value))
 		}
 	}
 	return ""
@@ -243,7 +258,7 @@ func (definition primaryKey) isValid(key string) bool {
 	if len(key) < length || (len(key) > length && !definition.hasSuffix) {
 		return false
 	}
-	return isNumeric(key[:length]) && computeCheckDigit(key[:length-1]) == key[length-1:length]
+	return isNumeric(key[:length]) && computeCheckDigit(key[:length-1]) == key[length-1]
 }
 
 // selectQualifier returns the most specific qualifier among pairs of application identifier and
@@ -264,30 +279,47 @@ func (definition primaryKey) selectQualifier(pairs []string) (qualifier, value s
 	return "", "", true
 }
 
-func formatDigitalLink(primary, key, qualifier, value string) string {
-	link := digitalLinkPrefix + primary + "/" + escapeSegment(key)
+func appendLinkStart(buffer []byte, primary string) []byte {
+	return append(append(append(buffer, digitalLinkPrefix...), primary...), '/')
+}
+
+func appendQualifier(link []byte, qualifier, value string) []byte {
 	// A location's extension 0 means that it has none.
 	if value == "" || (qualifier == "254" && value == "0") {
 		return link
 	}
-	return link + "/" + qualifier + "/" + escapeSegment(value)
+	return appendSegment(append(append(append(link, '/'), qualifier...), '/'), value)
 }
 
-// escapeSegment percent-encodes everything but RFC 3986's unreserved characters.
-func escapeSegment(segment string) string {
-	return strings.ReplaceAll(url.QueryEscape(segment), "+", "%20")
+// appendSegment percent-encodes everything but RFC 3986's unreserved characters.
+func appendSegment(link []byte, segment string) []byte {
+	return append(link, strings.ReplaceAll(url.QueryEscape(segment), "+", "%20")...)
 }
 
 // computeCheckDigit returns the GS1 modulo-10 check digit.
-func computeCheckDigit(digits string) string {
+func computeCheckDigit[Text string | []byte](digits Text) byte {
 	sum, weight := 0, 3
 	for index := len(digits) - 1; index >= 0; index-- {
 		sum += int(digits[index]-'0') * weight
 		weight = 4 - weight
 	}
-	return string(rune('0' + (10-sum%10)%10))
+	return byte('0' + (10-sum%10)%10)
 }
 
 func isNumeric(text string) bool {
-	return text != "" && strings.Trim(text, "0123456789") == ""
+	for _, character := range []byte(text) {
+		if character-'0' > 9 {
+			return false
+		}
+	}
+	return text != ""
+}
+
+func isAlphanumeric(text string) bool {
+	for _, character := range []byte(text) {
+		if character-'0' > 9 && (character|0x20)-'a' > 'z'-'a' {
+			return false
+		}
+	}
+	return text != ""
 }

@@ -68,7 +68,11 @@ func parseMembers(object []byte) ([]member, error) {
 }
 
 func encodeMembers(members []member) []byte {
-	object := []byte{'{'}
+	sizeBytes := len("{}")
+	for _, member := range members {
+		sizeBytes += len(member.name) + len(`"":,`) + len(member.value)
+	}
+	object := append(make([]byte, 0, sizeBytes), '{')
 	for index, member := range members {
 		if index > 0 {
 			object = append(object, ',')

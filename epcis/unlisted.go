@@ -18,18 +18,6 @@ func NormalizeUnlisted(key []byte) (link string, isUnlisted bool) {
 	return string(canonical), true
 }
 
-// isPlainLink reports whether key has the form of a normalized SSCC, or of a normalized GTIN with
-// an alphanumeric serial number. NormalizeIdentifier changes no such key.
-func isPlainLink(key []byte) bool {
-	const digits, letters, gtinLength = "0123456789", "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz", 14
-	if sscc, found := bytes.CutPrefix(key, []byte(digitalLinkPrefix+"00/")); found {
-		return len(bytes.TrimLeft(sscc, digits)) == 0
-	}
-	path, found := bytes.CutPrefix(key, []byte(digitalLinkPrefix+"01/"))
-	gtin, serial, _ := bytes.Cut(path, []byte("/21/"))
-	return found && len(gtin) == gtinLength && len(bytes.TrimLeft(gtin, digits)) == 0 && len(serial) > 0 && len(bytes.TrimLeft(serial, digits+letters)) == 0
-}
-
 // isListedURN reports whether spelling, which normalizes to link, is among the URNs of ListSpellings(link).
 func isListedURN(spelling, link string) bool {
 	if !strings.HasPrefix(spelling, "urn:epc:") {
