@@ -83,6 +83,8 @@ var shortNames = map[string]string{
 func NormalizeIdentifier(identifier string) string {
 	if number, isBIC := strings.CutPrefix(identifier, bicURNPrefix); isBIC && isContainerNumber(number) {
 		return number
+	} else if isPlainLink(identifier) {
+		return identifier
 	}
 	return cmp.Or(convertSpelling(foldScheme(identifier), shortNames), identifier)
 }
@@ -138,14 +140,12 @@ func foldScheme(identifier string) string {
 	return cmp.Or(string(folded), identifier)
 }
 
-// convertSpelling returns the Digital Link of a GS1 identifier. For any other string it returns "" or that string.
+// convertSpelling returns the Digital Link of a GS1 identifier, or "" for any other string.
 func convertSpelling(identifier string, names map[string]string) string {
 	var link string
 	switch {
 	case strings.HasPrefix(identifier, "urn:epc:"):
 		link = convertURN(identifier)
-	case isPlainLink(identifier):
-		link = identifier
 	case strings.HasPrefix(identifier, "https://"), strings.HasPrefix(identifier, "http://"):
 		// A path before a numeric key may look like a short name.
 		if link = convertDigitalLink(identifier, nil); link == "" {

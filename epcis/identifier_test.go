@@ -54,7 +54,7 @@ func TestSpellingsOfAnIdentifierGiveOneKey(t *testing.T) {
 
 func TestOtherIdentifiersStayUnchanged(t *testing.T) {
 	for _, identifier := range []string{
-		"", "CSQU3054384", "urn:epc:id:bic:CSQU3054384", "urn:epc:id", "geo:51.95,4.14",
+		"", "CSQU3054384", "urn:epc:id:bic:CSQU3054384", "urn:epc:id", "geo:51.95,4.14", "HTTPS://id.gs1.org/01/04028333020008/10/9937",
 		"urn:epc:id:sscc:9521234.1", "urn:epc:id:sscc:95212341000000001.", "urn:epc:id:sgtin:9521234.000001",
 		"urn:epc:id:giai:9521234.%zz", "urn:epc:idpat:sgtin:9521234.*.*",
 		"https://id.gs1.org/00/195212340000000013", "https://shop.example/orders/01/7",

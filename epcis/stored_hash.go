@@ -58,6 +58,9 @@ func hashNumber(number float64) uint64 { return hashTexts(math.Float64bits(numbe
 
 // normalizeStored is NormalizeIdentifier for only GS1 identifiers whose scheme is in lower case.
 func normalizeStored(identifier string) string {
+	if isPlainLink(identifier) {
+		return identifier
+	}
 	return cmp.Or(convertSpelling(identifier, shortNames), identifier)
 }
 
