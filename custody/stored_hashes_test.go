@@ -20,22 +20,51 @@ func formatTwoQuantities(firstElement string) string {
 	return `"quantityList":[` + firstElement + `,{"epcClass":"b","quantity":1}]`
 }
 
-// A narrowed copy has only a hash of the other elements, and that hash covers their spelling.
-func TestDeclarationThatRespellsAQuantityWithdrawsItsEvent(t *testing.T) {
-	for name, element := range map[string]string{"null": `{"epcClass":"a","quantity":1,"uom":null}`, "string": `{"epcClass":"a","quantity":"1"}`} {
-		t.Run(name, func(t *testing.T) {
-			var err error
-			if holder := findHolderAfterDeclaration(t, formatTwoQuantities(`{"epcClass":"a","quantity":1}`), formatTwoQuantities(element)); holder != "seller" {
-				err = fmt.Errorf("the holder is %q, expected seller", holder)
+func TestDeclarationThatRespellsAListWithdrawsItsEvent(t *testing.T) {
+	const plainQuantity, link = `{"epcClass":"a","quantity":1}`, "/01/04012345123456/21/8"
+	formatTransactions := func(elements string) string { return `"bizTransactionList":[` + elements + `,{"bizTransaction":"b"}]` }
+	for name, spellings := range map[string][2]string{
+		"null":                 {formatTwoQuantities(plainQuantity), formatTwoQuantities(`{"epcClass":"a","quantity":1,"uom":null}`)},
+		"string":               {formatTwoQuantities(plainQuantity), formatTwoQuantities(`{"epcClass":"a","quantity":"1"}`)},
+		"repeated object":      {`"epcList":["a","b"]`, `"epcList":["a","a","b"]`},
+		"container URN":        {`"epcList":["CSQU3054383","b"]`, `"epcList":["b","urn:epc:id:bic:CSQU3054383"]`},
+		"path":                 {`"epcList":["https://example.com` + link + `","b"]`, `"epcList":["https://example.com/dl` + link + `","b"]`},
+		"null in transaction":  {formatTransactions(`{"bizTransaction":"a"}`), formatTransactions(`{"bizTransaction":"a","type":null}`)},
+		"repeated transaction": {formatTransactions(`{"bizTransaction":"a"}`), formatTransactions(`{"bizTransaction":"a"},{"bizTransaction":"a"}`)},
+	} {
+		for index := range spellings {
+			if holder := findHolderAfterDeclaration(t, spellings[index], spellings[1-index]); holder != "seller" {
+				t.Errorf("%s: after the declaration of %s, the holder is %q, expected seller", name, spellings[index], holder)
 			}
-			testutil.ExpectFailure(t, `the holder is "buyer"`, err)
-		})
+		}
 	}
 }
 
-func TestDeclarationThatListsAnObjectTwiceWithdrawsItsEvent(t *testing.T) {
+func TestRepeatThatRespellsAListCountsOnce(t *testing.T) {
+	formatUnpacking := func(quantity, otherElements string) string {
+		return formatQuantityPacking("DELETE", serialLink, `,"quantity":`+quantity+`},`+otherElements[:len(otherElements)-1])
+	}
+	const other = `{"epcClass":"other","quantity":1}`
+	for repeat, expectedHoldCount := range map[string]int{
+		formatUnpacking(`"5"`, other):                                            1,
+		formatUnpacking(`5`, `{"epcClass":"other","quantity":"1.0","uom":null}`): 1,
+		formatUnpacking(`5`, `{"epcClass":"other","quantity":2}`):                0,
+		formatUnpacking(`5`, other+","+other):                                    0,
+	} {
+		if holdCount := countLotHolds(t, formatUnpacking(`5`, other), repeat); holdCount != expectedHoldCount {
+			t.Errorf("after %s, the lot has %d holds, expected %d", repeat, holdCount, expectedHoldCount)
+		}
+	}
+}
+
+func TestRepeatOfAStoredCopyWithARespelledQuantityCountsOnce(t *testing.T) {
+	c := newTester(t)
+	// This is the copy that 5366c9d2 stores, without a hash of the canonical list.
+	c.Append("b", "receiving", `{"eventTime":"2025-01-02T00:00:00Z",`+formatReceipt(`"quantityList":[{"epcClass":"b","quantity":1}],"urn:chainlog:objectsHash":"d093ab2552cd1a3c:"}`, "buyer"))
+	c.appendEPCISAt(2, formatHandOver("b", "seller"))
+	c.appendEPCISAt(2, formatReceipt(formatTwoQuantities(`{"epcClass":"a","quantity":1}`), "buyer"))
 	var err error
-	if holder := findHolderAfterDeclaration(t, `"epcList":["a","b"]`, `"epcList":["a","a","b"]`); holder != "seller" {
+	if holder := c.getShipment("b").Holder; holder != "seller" {
 		err = fmt.Errorf("the holder is %q, expected seller", holder)
 	}
 	testutil.ExpectFailure(t, `the holder is "buyer"`, err)
@@ -80,9 +109,7 @@ func TestRepeatWithAPathBeforeTheKeyOfAChildCountsOnce(t *testing.T) {
 	formatUnpacking := func(stem string) string {
 		return formatQuantityPacking("DELETE", serialLink, `,"quantity":5`) + `,"childEPCs":["` + stem + `/01/04012345123456/21/8"]`
 	}
-	var err error
 	if holdCount := countLotHolds(t, formatUnpacking("https://example.com"), formatUnpacking("https://example.com/dl")); holdCount != 1 {
-		err = fmt.Errorf("the lot has %d holds, expected 1", holdCount)
+		t.Errorf("the lot has %d holds, expected 1", holdCount)
 	}
-	testutil.ExpectFailure(t, "the lot has 0 holds", err)
 }

@@ -28,6 +28,8 @@ type canonicalEncoder struct {
 	linkDetails []string
 	// keepsRedundancy encodes empty members and the path before a link's GS1 key. hasOmittedRedundancy reports that the encoding lacks one.
 	keepsRedundancy, hasOmittedRedundancy bool
+	// isKeyList reports that the value is a list of business transactions that are an event's keys. A repeated element is then redundant too.
+	isKeyList bool
 }
 
 // isEmptyValue reports whether JSON-LD reads a member with value as absent.
@@ -86,6 +88,9 @@ func (e *canonicalEncoder) sortParts(offsets []int) {
 			parts, partEnd = append(parts, e.buffer[offset:partEnd]), offset
 		}
 		slices.SortFunc(parts, bytes.Compare)
+		if e.isKeyList && !e.keepsRedundancy {
+			parts = slices.CompactFunc(parts, bytes.Equal)
+		}
 		for _, part := range parts {
 			e.buffer = append(e.buffer, part...)
 		}
@@ -116,7 +121,11 @@ func (e *canonicalEncoder) normalizeString(eventMember, name, text string) (norm
 			text = parsed.UTC().Format(time.RFC3339Nano)
 		}
 	}
-	return splitLink(normalizeTerm(text))
+	text = normalizeTerm(text)
+	if normalized, detail = splitLink(text); detail != "" && e.isKeyList && !e.keepsRedundancy {
+		_, detail = splitLink(removeLinkStem(text, normalized))
+	}
+	return normalized, detail
 }
 
 // splitLink normalizes text. If that is a link with more than its identifier, detail is all that follows its host.

@@ -47,7 +47,7 @@ type LogEvent struct {
 	Type    string
 	Payload []byte
 	// SourceType is Type as if the event were no error declaration, and SourcePayload is Payload
-	// without the members that narrowing adds, at most 145 bytes; for the first key it is always the
+	// without the members that narrowing adds, at most 195 bytes; for the first key it is always the
 	// whole event. SourceKey is Key, except that short names, capitals and BIC URNs are unchanged. All
 	// are stable across versions, so they can identify an input, as in an outbox.
 	SourceKey     string

@@ -4,20 +4,13 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
-
-// objectsHashName is the extension member that stands for the list elements which narrowing removed. Without it, an event
-// that corrects only a list would equal the withdrawn one. Its value is "OBJECTS:DETAILS", or "OBJECTS" from an earlier release.
-const objectsHashName = "urn:chainlog:objectsHash"
 
 // Digest is the first half of a SHA-256 hash.
 type Digest [16]byte
@@ -48,8 +41,8 @@ const (
 type Identity struct {
 	// Exact is equal for an event and its declaration, and differs for a corrective event.
 	Exact Digest
-	// Canonical is the Exact of the event without empty members, without the path before the GS1 key of a parent, place or party, and with
-	// a sole quantity as a number. It is zero if the event has that form.
+	// Canonical is the Exact of the event without empty members, without the path before the GS1 key of a link, and
+	// with its lists in the form of listSummary.canonical. It is zero if the event has that form.
 	// A delivery that differs only in those is a repeat, or a correction if the other has an exact declaration.
 	Canonical Digest
 	// Loose also ignores the order of possessing parties, what normalization drops from the links of objects, places and parties,
@@ -90,12 +83,22 @@ func computeIdentity(event jsonscan.Value, eventID string, facts *Facts, parties
 		return identity
 	}
 	lists := summarizeLists(event)
-	encoder, canonicalLists := canonicalEncoder{buffer: buffer}, lists
-	identity.ListDetail, canonicalLists.objectsHash = lists.detail, lists.hashCanonicalObjects()
-	identity.Exact, identity.Loose = encoder.computeDigests(event, canonicalLists, facts.Holder)
-	if encoder.hasOmittedRedundancy || canonicalLists.objectsHash != lists.objectsHash {
-		identity.Canonical, encoder = identity.Exact, canonicalEncoder{buffer: buffer, keepsRedundancy: true}
-		identity.Exact, _ = encoder.computeDigests(event, lists, facts.Holder)
+	identity.ListDetail = lists.detail
+	encodeEvent := func(hashes listHashes, keepsRedundancy bool) (exact, loose Digest, hasOmittedRedundancy bool) {
+		encoder := canonicalEncoder{buffer: buffer, keepsRedundancy: keepsRedundancy}
+		exact, loose = encoder.computeDigests(event, hashes, lists.hasTransactionKeys, facts.Holder)
+		return exact, loose, encoder.hasOmittedRedundancy
+	}
+	// All copies of an event must have one Loose, including those that have no canonical hashes.
+	sharedHashes := listHashes{lists.hashSoleQuantity(), lists.detailsHash}
+	canonicalHashes := cmp.Or(lists.canonical, sharedHashes)
+	var isRespelled bool
+	identity.Exact, identity.Loose, isRespelled = encodeEvent(sharedHashes, false)
+	if isRespelled || sharedHashes != lists.listHashes || canonicalHashes != lists.listHashes {
+		if identity.Canonical = identity.Exact; canonicalHashes != sharedHashes {
+			identity.Canonical, _, _ = encodeEvent(canonicalHashes, false)
+		}
+		identity.Exact, _, _ = encodeEvent(lists.listHashes, true)
 	}
 	if lists.hasTransactionKeys && lists.detailsHash != "" {
 		identity.Transactions = hashTexts(0, lists.detailsHash) | 1
@@ -104,10 +107,10 @@ func computeIdentity(event jsonscan.Value, eventID string, facts *Facts, parties
 }
 
 // computeDigests encodes an event that has no eventID.
-func (e *canonicalEncoder) computeDigests(event jsonscan.Value, lists listSummary, holder string) (exact, loose Digest) {
+func (e *canonicalEncoder) computeDigests(event jsonscan.Value, lists listHashes, hasTransactionKeys bool, holder string) (exact, loose Digest) {
 	e.buffer = binary.BigEndian.AppendUint64(e.buffer, lists.objectsHash)
 	e.addMembers(event, func(name string, value jsonscan.Value) bool {
-		return isIdentifyingMember(name, value) && (name != "bizTransactionList" || !lists.hasTransactionKeys)
+		return isIdentifyingMember(name, value) && (name != "bizTransactionList" || !hasTransactionKeys)
 	})
 	loose = computeDigest(e.buffer)
 	slices.Sort(e.linkDetails)
@@ -121,133 +124,4 @@ func isIdentifyingMember(name string, value jsonscan.Value) bool {
 		return false
 	}
 	return !isObjectList(name) && !isGeneratedMember(name, value)
-}
-
-func isObjectList(name string) bool {
-	switch name {
-	case "epcList", "childEPCs", "inputEPCList", "outputEPCList", "quantityList", "childQuantityList", "inputQuantityList", "outputQuantityList":
-		return true
-	}
-	return false
-}
-
-// listSummary stands for the lists that an event had before any narrowing.
-type listSummary struct {
-	// objectsHash is the result of hashObjects.
-	objectsHash uint64
-	// detailsHash covers what objectsHash omits, or is empty.
-	detailsHash string
-	detail      ListDetail
-	// hasTransactionKeys reports that the event names business transactions, and no object or class.
-	hasTransactionKeys bool
-	// quantityList is the payload's last list of quantities that has an element.
-	quantityList     jsonscan.Value
-	quantityListName string
-}
-
-// hashCanonicalObjects returns the objectsHash that an event whose only object is a quantity has with that as a number, and without
-// empty members. For any other event it returns objectsHash, since all copies must agree, and narrowed ones lack the other elements.
-func (lists *listSummary) hashCanonicalObjects() uint64 {
-	var element jsonscan.Value
-	for _, element = range lists.quantityList.VisitChildren {
-		break
-	}
-	if !element.IsObject() {
-		return lists.objectsHash
-	}
-	var spelledSum, canonicalSum uint64
-	for name, value := range element.VisitChildren {
-		spelled := hashTexts(hashValue(value, maxValueDepth-2), name)
-		spelledSum += spelled
-		if amount, isAmount := parseAmount(value); isAmount && name == "quantity" && value.GetKind() == jsonscan.String {
-			canonicalSum += hashTexts(hashNumber(amount), name)
-		} else if !isEmptyValue(value) {
-			canonicalSum += spelled
-		}
-	}
-	hashList := func(elementSum uint64) uint64 { return hashTexts(hashTexts(elementSum, ""), lists.quantityListName) }
-	if canonicalSum == spelledSum || hashList(spelledSum) != lists.objectsHash {
-		return lists.objectsHash
-	}
-	return hashList(canonicalSum)
-}
-
-// summarizeLists takes the summary of a narrowed copy from its member objectsHashName. Nothing can verify that member,
-// but as a mere input of a digest it makes no payload match one with other members or facts.
-func summarizeLists(event jsonscan.Value) (lists listSummary) {
-	var claim string
-	var transactions jsonscan.Value
-	hasObject := false
-	for name, value := range event.VisitChildren {
-		switch {
-		case name == objectsHashName:
-			claim = strings.Clone(value.GetString())
-		case name == "bizTransactionList":
-			transactions = value
-		case name == "parentID" && value.GetString() != "", isObjectList(name) && value.HasElements():
-			if hasObject = true; strings.HasSuffix(name, "uantityList") {
-				lists.quantityList, lists.quantityListName = value, name
-			}
-		}
-	}
-	lists.hasTransactionKeys = !hasObject && transactions.HasElements()
-	objectsText, detailsHash, hasDetailsField := strings.Cut(claim, ":")
-	objectsHash, err := strconv.ParseUint(cmp.Or(objectsText, "0"), 16, 64)
-	isNarrowed := claim != "" && err == nil
-	if lists.objectsHash = objectsHash; !isNarrowed {
-		lists.objectsHash = hashObjects(event)
-	}
-	switch {
-	case isNarrowed && hasDetailsField:
-		lists.detailsHash = detailsHash
-	case !lists.hasTransactionKeys:
-		lists.detailsHash = hashLinkDetails(event)
-	case !isNarrowed:
-		encoder := canonicalEncoder{keepsRedundancy: true}
-		encoder.addValue("bizTransactionList", "", transactions, maxValueDepth)
-		lists.detailsHash = fmt.Sprintf("%x", computeDigest(encoder.buffer))
-	}
-	isSoleTransaction := lists.hasTransactionKeys && !isNarrowed && countChildren(transactions) == 1
-	if isNarrowed && !hasDetailsField {
-		lists.detail = ListDetailUnknown
-	} else if lists.detailsHash != "" && !isSoleTransaction {
-		lists.detail = ListDetailPresent
-	}
-	return lists
-}
-
-func countChildren(value jsonscan.Value) (childCount int) {
-	for range value.VisitChildren {
-		childCount++
-	}
-	return childCount
-}
-
-// hashLinkDetails returns a hash of what normalization drops from the links in the object lists of event, or "" if that is nothing.
-func hashLinkDetails(event jsonscan.Value) string {
-	var details []string
-	for name, list := range event.VisitChildren {
-		// Every link has a slash or an escape.
-		if !isObjectList(name) || !strings.ContainsAny(list.GetRaw(), `/\`) {
-			continue
-		}
-		for _, element := range list.VisitChildren {
-			if _, detail := splitLink(cmp.Or(element.GetString(), element.GetMember("epcClass").GetString())); detail != "" {
-				details = append(details, name+detail)
-			}
-		}
-	}
-	if slices.Sort(details); len(details) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%x", Digest{}.Extend(details...))
-}
-
-// buildIdentityMembers returns the members that a narrowed copy of the event object needs to keep its Identity.
-func buildIdentityMembers(object jsonscan.Value) []member {
-	if object.GetMember("eventID").GetString() != "" || object.GetMember(objectsHashName).GetString() != "" {
-		return nil
-	}
-	lists := summarizeLists(object)
-	return []member{newMember(objectsHashName, encodeString(fmt.Sprintf("%x:%s", lists.objectsHash, lists.detailsHash)))}
 }

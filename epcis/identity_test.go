@@ -107,7 +107,7 @@ func TestGeneratedMembersAreStable(t *testing.T) {
 
 func TestStoredHashOfTransactionsCoversEmptyMembers(t *testing.T) {
 	payload := mapEventMembers(t, `"type":"TransactionEvent","bizTransactionList":[{"bizTransaction":"urn:a","type":null},{"bizTransaction":"urn:b","ext:tags":[]}]`)[1].Payload
-	if expected := `"urn:chainlog:objectsHash":"0:e02d0010b9ac8de26af890ede639590e"}`; !strings.HasSuffix(string(payload), expected) {
+	if expected := `"urn:chainlog:objectsHash":"0:e02d0010b9ac8de26af890ede639590e:0:02c6a9417e897fc6ab14ed5d3d94d179"}`; !strings.HasSuffix(string(payload), expected) {
 		t.Errorf("payload %s: expected the suffix %s", payload, expected)
 	}
 }

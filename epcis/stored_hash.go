@@ -22,36 +22,80 @@ func hashTransformation(event jsonscan.Value, facts *Facts) uint64 {
 	}
 	for name, value := range event.VisitChildren {
 		if isIdentifyingMember(name, value) {
-			sum += hashTexts(hashValue(value, maxValueDepth), name)
+			spelled, _ := hashSpellings(name, value, maxValueDepth)
+			sum += hashTexts(spelled, name)
 		}
 	}
 	return sum + summarizeLists(event).objectsHash
 }
 
-// hashObjects covers the normalized identifiers and the quantities in the object lists of event.
-func hashObjects(event jsonscan.Value) (sum uint64) {
+// hashObjects covers the normalized identifiers and the quantities in the object lists of event. canonical is the
+// spelled hash of the same lists in the form of listSummary.canonical.
+func hashObjects(event jsonscan.Value) (spelled, canonical uint64) {
 	for name, value := range event.VisitChildren {
-		if isObjectList(name) && value.HasElements() {
-			sum += hashTexts(hashValue(value, maxValueDepth), name)
+		if !isObjectList(name) {
+			continue
+		}
+		listSpelled, listCanonical := hashSpellings(name, value, maxValueDepth)
+		if value.HasElements() {
+			listSpelled, listCanonical = hashPair(listSpelled, listCanonical, name)
+			spelled, canonical = spelled+listSpelled, canonical+listCanonical
+		} else if value.GetString() != "" {
+			// JSON-LD reads a string as a list of one.
+			canonical += hashTexts(hashTexts(listCanonical, ""), name)
 		}
 	}
-	return sum
+	return spelled, canonical
 }
 
-// hashValue ignores the order of members and elements, and takes every string for an identifier.
-func hashValue(value jsonscan.Value, depth int) (sum uint64) {
-	switch {
-	case value.GetKind() == jsonscan.Number:
-		return hashNumber(value.GetNumber())
-	case value.GetKind() == jsonscan.String:
-		return hashTexts(0, normalizeStored(normalizeTerm(value.GetString())))
+// hashSpellings is hashObjects for the value of the member name. It ignores the order of members and elements, and takes every string for an identifier.
+func hashSpellings(name string, value jsonscan.Value, depth int) (spelled, canonical uint64) {
+	switch kind := value.GetKind(); {
+	case kind == jsonscan.Number:
+		spelled = hashNumber(value.GetNumber())
+		return spelled, spelled
+	case kind == jsonscan.String:
+		return hashString(name, value)
 	case !value.IsObject() && !value.IsArray(), depth == 0:
-		return hashTexts(1, value.GetRaw())
+		spelled = hashTexts(1, value.GetRaw())
+		return spelled, spelled
 	}
-	for name, element := range value.VisitChildren {
-		sum += hashTexts(hashValue(element, depth-1), name)
+	// Two equal quantities add up, but an object that is listed twice is one object.
+	isListed := map[uint64]bool{}
+	for childName, child := range value.VisitChildren {
+		childSpelled, childCanonical := hashSpellings(childName, child, depth-1)
+		childSpelled, childCanonical = hashPair(childSpelled, childCanonical, childName)
+		spelled += childSpelled
+		if value.IsObject() && isEmptyValue(child) || isListed[childCanonical] {
+			continue
+		}
+		if canonical += childCanonical; value.IsArray() && child.GetKind() == jsonscan.String {
+			isListed[childCanonical] = true
+		}
 	}
-	return sum
+	return spelled, canonical
+}
+
+func hashString(name string, value jsonscan.Value) (spelled, canonical uint64) {
+	text := normalizeStored(normalizeTerm(value.GetString()))
+	spelled = hashTexts(0, text)
+	if name == "quantity" {
+		if amount, isAmount := parseAmount(value); isAmount {
+			return spelled, hashNumber(amount)
+		}
+	}
+	if normalized := NormalizeIdentifier(text); normalized != text {
+		return spelled, hashTexts(0, normalized)
+	}
+	return spelled, spelled
+}
+
+// hashPair applies hashTexts with name to each of two seeds.
+func hashPair(spelledSeed, canonicalSeed uint64, name string) (spelled, canonical uint64) {
+	if spelled = hashTexts(spelledSeed, name); canonicalSeed == spelledSeed {
+		return spelled, spelled
+	}
+	return spelled, hashTexts(canonicalSeed, name)
 }
 
 func hashNumber(number float64) uint64 { return hashTexts(math.Float64bits(number)) }

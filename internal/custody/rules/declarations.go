@@ -35,20 +35,20 @@ type looseGroup struct {
 }
 
 // groupDeclarations returns the group of each declaration in facts.
-func groupDeclarations(facts FactList) map[epcis.Digest]*looseGroup {
+func groupDeclarations(facts FactList, spellings spellingIndex) map[epcis.Digest]*looseGroup {
 	groups := map[epcis.Digest]*looseGroup{}
 	for f := range facts.ListFacts(Withdrawal) {
-		groups[f.getIdentity().Loose] = &looseGroup{isDelivered: map[epcis.Digest]bool{}, eventCounts: map[uint64]int{}, unmatched: map[uint64]bool{}, declaredRepeats: map[epcis.Digest]bool{}}
+		groups[spellings.getIdentity(f).Loose] = &looseGroup{isDelivered: map[epcis.Digest]bool{}, eventCounts: map[uint64]int{}, unmatched: map[uint64]bool{}, declaredRepeats: map[epcis.Digest]bool{}}
 	}
 	for f := range facts.VisitFacts {
-		event := f.getIdentity()
+		event := spellings.getIdentity(f)
 		if group := groups[event.Loose]; group != nil && f.GetKind() != Withdrawal && !group.isDelivered[event.Exact] {
 			group.isDelivered[event.Exact] = true
 			group.eventCounts[event.Transactions]++
 		}
 	}
 	for f := range facts.ListFacts(Withdrawal) {
-		declaration := f.getIdentity()
+		declaration := spellings.getIdentity(f)
 		group := groups[declaration.Loose]
 		group.declaredRepeats[declaration.deriveRepeat().Exact] = true
 		if group.isDeclared[declaration.ListDetail] = true; !group.isDelivered[declaration.Exact] {
@@ -102,11 +102,14 @@ func (l FactList) mayHaveLooseMatch() bool {
 	return hasPlain && handOverCount > 1 || hasCanonical
 }
 
-// HasLooseMatch reports whether another event or a declaration in the list has the Identity.Loose of f.
+// HasLooseMatch reports whether another event or a declaration in the list has the Identity.Loose of f, or is another spelling of f.
 func (l FactList) HasLooseMatch(f fact) bool {
 	if event := f.getIdentity(); !event.isZero() {
 		for other := range l.VisitFacts {
-			if other.getStatedTime() == f.getStatedTime() && other.getDigest() != event.Exact && other.getIdentity().Loose == event.Loose {
+			if other.getStatedTime() != f.getStatedTime() || other.getDigest() == event.Exact {
+				continue
+			}
+			if match := other.getIdentity(); match.Loose == event.Loose || match.getCanonical() == event.getCanonical() {
 				return true
 			}
 		}
@@ -117,13 +120,14 @@ func (l FactList) HasLooseMatch(f fact) bool {
 // applyLooseMatches returns the facts that count in an answer: without those that a loose match withdraws or repeats, and with the uncertain
 // ones as appendUncertainFact gives them. It keeps a fact whose group may have evicted members, which findEvictionOrder then covers.
 func applyLooseMatches(facts FactList) FactList {
-	groups, maxEvictedTimes := groupDeclarations(facts), facts.findMaxEvictedTimes()
+	spellings := indexSpellings(facts)
+	groups, maxEvictedTimes := groupDeclarations(facts, spellings), facts.findMaxEvictedTimes()
 	hasErasedEvent := len(slices.Collect(facts.ListFacts(erasedEvent))) != 0
 	// hasPlainDelivery has the Loose of each hand-over so far, and whether any with it was plain.
 	hasPlainDelivery := map[epcis.Digest]bool{}
 	parts, deliveries := slices.Collect(facts.VisitFacts), deliveryIndex{}
 	for index, f := range slices.Backward(parts) {
-		kind, event := f.GetKind(), f.getIdentity()
+		kind, event := f.GetKind(), spellings.getIdentity(f)
 		if event.isZero() || kind == Withdrawal || kind == withdrawnEvent || kind >= factKindCount || f.getStatedTime() <= maxEvictedTimes[kind] {
 			continue
 		}
