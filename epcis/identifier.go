@@ -200,11 +200,12 @@ func convertURN(urn string) string {
 
 // appendKey appends the key that the company prefix and the reference give. It reports false if they do not fit scheme.
 func appendKey(link []byte, scheme scheme, company, reference string) (_ []byte, isValid bool) {
-	if !isNumeric(company) {
+	switch {
+	case !isNumeric(company):
 		return nil, false
-	} else if scheme.digitCount == 0 {
+	case scheme.digitCount == 0:
 		return appendSegment(append(link, company...), reference), reference != ""
-	} else if len(company)+len(reference) != scheme.digitCount || !isNumeric(reference) && (reference != "" || scheme.hasIndicator) {
+	case len(company)+len(reference) != scheme.digitCount, !isNumeric(reference) && (reference != "" || scheme.hasIndicator):
 		return nil, false
 	}
 	keyOffset := len(link)
