@@ -134,7 +134,7 @@ with each other. A violation gives exit code 5.`,
 	flags.StringVar(&options.ServerExecutable, "server-executable", "", "run the nodes and views with the chainlog at `PATH`, to compare builds under one load generator")
 	flags.StringVar(&options.ObjectStore, "object-store", "", "archive sealed segments under this file:// or s3:// `URL`, and leave them there")
 	flags.Int64Var(&options.LocalHistoryBytes, "local-history-bytes", 0, "with --object-store, keep `B` bytes of sealed segments on each node (default 2 GiB)")
-	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
+	flags.BoolVar(&hasTimeline, "timeline", false, "also print each shard, second and machine")
 	command.AddCommand(newBenchPlanCommand(app), newBenchHostCommand(app), newBenchReportCommand(app), newBenchWorkerCommand(app))
 	return command
 }

@@ -21,7 +21,7 @@ func newBenchPlanCommand(app *application) *cobra.Command {
 		Long: `Create a cluster's files and a load plan for several machines.
 
 Copy DIRECTORY to every host, start each printed node there with 'chainlog serve', run
-'chainlog bench host' on the hosts of writers and views, and merge their results with
+'chainlog bench host' on every host, and merge their results with
 'chainlog bench report'. docs/benchmark.md has the format of TOPOLOGY.`,
 		Example: `  chainlog bench plan hosts.json run --shard-count 200 --rate 250000 --writers 20000 --views 3000`,
 		Args:    cobra.ExactArgs(2),
@@ -52,7 +52,7 @@ func newBenchHostCommand(app *application) *cobra.Command {
 	var startText, cacheDirectory, outputDirectory string
 	command := &cobra.Command{
 		Use:     "host DIRECTORY HOST",
-		Short:   "Run one machine's writers and views of a plan",
+		Short:   "Run one machine's writers and views of a plan, and measure its usage",
 		Example: `  chainlog bench host run app-17 --start-time 2027-01-06T12:00:00Z --output-directory results`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -83,7 +83,7 @@ func newBenchReportCommand(app *application) *cobra.Command {
 	options := bench.ReportOptions{Fault: bench.Fault{IsLowerBound: true}}
 	command := &cobra.Command{
 		Use:     "report DIRECTORY RESULT_DIRECTORY...",
-		Short:   "Merge the result files of a plan's hosts",
+		Short:   "Merge the result files of a plan's hosts, and show where the time went",
 		Example: `  chainlog bench report run results --timeline`,
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -103,7 +103,7 @@ func newBenchReportCommand(app *application) *cobra.Command {
 	}
 	command.Flags().DurationVar(&options.Fault.Time, "fault-after", 0, "report the recovery from a fault that followed the first `DURATION` of the measurement")
 	command.Flags().BoolVar(&options.IsPartial, "partial", false, "name the workers without a result, and count their events and views as failed")
-	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print each shard, and each second")
+	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print each shard, second and machine")
 	return command
 }
 

@@ -33,12 +33,12 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 		for _, shard := range report.Shards {
 			app.printResult(shard, "%s: %s", shard.Shard, formatSummary(shard.Summary))
 		}
-		for _, host := range report.ViewHosts {
-			app.printResult(host, "%s on %s: %s", host.Shard, host.Host, formatLatencies(host.Latencies))
-		}
 		for _, second := range report.Timeline {
 			app.printResult(second, "second %d of %s: %s", second.Second, cmp.Or(second.Shard, "all shards"), formatLatencies(second.Latencies))
 		}
+	}
+	if app.printBenchTable(report.Table, hasTimeline); hasTimeline {
+		app.printJSON(map[string]any{"table": report.Table})
 	}
 	for _, missing := range report.MissingWorkers {
 		app.printText("missing: worker %d on host %s; its %d %ss count as failed", missing.Index, missing.Host, missing.Count, missing.Role)
@@ -54,10 +54,10 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 			upload.AcknowledgedPerSecond, upload.ErrorCount, formatLatencies(upload.Latencies), formatMilliseconds(upload.RecoveryTime))
 	}
 	if restart := report.Restart; restart != nil {
-		app.printText("restart: %d views (%d from snapshots or saved states) served after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
-			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
-		app.printText("restart: stopped after %.2f s, half after %.2f s; loaded after %.2f s, half after %.2f s",
-			restart.AllStoppedSeconds, restart.MedianStoppedSeconds, restart.AllLoadedSeconds, restart.MedianLoadedSeconds)
+		app.printText("restart: %d views (%d from snapshots or saved states) served after %.2f s, 90%% after %.2f s, half after %.2f s; replicas sent %d MB, relays %d MB; %s",
+			restart.ViewCount, restart.RestoredCount, restart.AllSeconds, restart.P90Seconds, restart.MedianSeconds, restart.ReplicaBytes/1e6, restart.RelayBytes/1e6, formatLatencies(restart.Latencies))
+		app.printText("restart: stopped after %.2f s, 90%% after %.2f s, half after %.2f s; loaded after %.2f s, 90%% after %.2f s, half after %.2f s",
+			restart.AllStoppedSeconds, restart.P90StoppedSeconds, restart.MedianStoppedSeconds, restart.AllLoadedSeconds, restart.P90LoadedSeconds, restart.MedianLoadedSeconds)
 		app.printText("restart: first reads of any key: p50 %s ms, p99 %s ms", formatMilliseconds(restart.ColdReadP50), formatMilliseconds(restart.ColdReadP99))
 	}
 	if erasure := report.Erasure; erasure != nil {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -123,6 +124,10 @@ func runPlanFromTopology(t *testing.T, planArguments ...string) bench.Report {
 	}
 	harness.Run(t, "", "bench", "host", planDirectory, host, "--start-time", time.Now().Format(time.RFC3339),
 		"--output-directory", directory, "--cache-directory", directory).RequireExitCode(t, 0)
+	table := harness.Run(t, "", "bench", "report", planDirectory, directory).RequireExitCode(t, 0)
+	if !regexp.MustCompile(`(?m)^\| ` + regexp.QuoteMeta(host) + ` \| nodes, writers, views \| 100% \| 100% +\|[^|]+\|[^|]+\| \d+ +\| \d+% `).MatchString(table.Stdout) {
+		t.Errorf("expected a row with the host's cores and shares: %s", table)
+	}
 	return decodeCheckedReport(t, harness.Run(t, "", "bench", "report", planDirectory, directory, "--json"), 2)
 }
 

@@ -76,6 +76,9 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 		}
 		plan = newPlan(options.Workload, options.listPorts())
 		plan.ConfigPath, plan.IsTemporary = run.cluster.ConfigPath, true
+		for _, node := range run.nodes {
+			plan.Nodes = append(plan.Nodes, PlannedNode{Name: node.name, Host: node.name})
+		}
 	} else if plan, err = options.planExistingCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -108,6 +111,7 @@ func RunLocal(ctx context.Context, options LocalOptions, launcher Launcher) (_ *
 	}
 	report, err := BuildReport(plan, ReportOptions{
 		Fault: Fault{Time: cmp.Or(measured.signalTime, options.Slow.StartTime)}, slowMachines: measured.slowMachines, slowStartTime: options.Slow.StartTime,
+		usages: measured.usages,
 	}, directory)
 	if err == nil {
 		report.ServerCores, report.StolenCores = measured.serverCores, measured.stolenCores

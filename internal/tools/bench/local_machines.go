@@ -20,7 +20,7 @@ type localMachine struct {
 	command []string
 	// network is nil unless the machine's link may be capped.
 	network *networkMachine
-	// getPID and signal are set once the process has started.
+	// The Launcher replaces a worker's getPID and signal once its process has started.
 	getPID func() int
 	signal func(os.Signal) error
 }
@@ -78,7 +78,9 @@ func (r *localRun) addWorkerMachines(ctx context.Context, plan *Plan, workerComm
 	slowIndexes := plan.selectSlowWorkers(r.Slow.ViewFraction)
 	for index := range plan.Workers {
 		worker := &plan.Workers[index]
-		machine := &localMachine{name: worker.Machine, command: slices.Clone(workerCommand)}
+		machine := &localMachine{
+			name: worker.Machine, command: slices.Clone(workerCommand), getPID: func() int { return 0 }, signal: func(os.Signal) error { return os.ErrProcessDone },
+		}
 		if r.workers = append(r.workers, machine); worker.Role == RoleView {
 			machine.command[0] = cmp.Or(r.ServerExecutable, machine.command[0])
 		}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
@@ -122,7 +124,7 @@ func CreatePlan(directory string, topology Topology, options PlanOptions) ([]Pla
 		}
 		plan.addWorkers(RoleView, shardIndexes, hosts.ViewHosts)
 	}
-	plan.IsTemporary = true
+	plan.IsTemporary, plan.Nodes = true, nodes
 	plan.ClockAddress = joinPort(plan.Workers[0].Host, topology.BasePort)
 	return nodes, plan.save(directory)
 }
@@ -172,7 +174,7 @@ func (t *Topology) validate(workload Workload, countryCount, shardCount int) err
 }
 
 // RunHost runs the workers that the plan gives to host, with the load starting
-// at startTime by the clock of the first writer's host.
+// at startTime by the clock of the first writer's host. It also measures the host's usage, even if it has only nodes.
 func RunHost(ctx context.Context, launcher Launcher, host string, startTime time.Time) (workerCount int, err error) {
 	plan, err := LoadPlan(launcher.PlanDirectory)
 	if err != nil {
@@ -183,6 +185,9 @@ func RunHost(ctx context.Context, launcher Launcher, host string, startTime time
 		if worker.Host == host {
 			indexes = append(indexes, index)
 		}
+	}
+	if len(indexes) == 0 && !slices.ContainsFunc(plan.Nodes, func(node PlannedNode) bool { return node.Host == host }) {
+		return 0, nil
 	}
 	if plan.Workers[0].Host == host {
 		_, port, _ := net.SplitHostPort(plan.ClockAddress)
@@ -199,7 +204,29 @@ func RunHost(ctx context.Context, launcher Launcher, host string, startTime time
 			}
 		}()
 	}
-	return len(indexes), launcher.runWorkers(ctx, indexes, func() time.Time { return startTime })
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return launcher.runWorkers(groupContext, indexes, func() time.Time { return startTime }) })
+	group.Go(func() error { return saveHostUsage(groupContext, plan, host, startTime, launcher.OutputDirectory) })
+	return len(indexes), group.Wait()
+}
+
+func saveHostUsage(ctx context.Context, plan *Plan, host string, startTime time.Time, directory string) error {
+	clockContext, cancel := context.WithTimeout(ctx, max(0, time.Until(startTime))+clockTimeout)
+	defer cancel()
+	offset, _, err := measureClockOffset(clockContext, plan.ClockAddress)
+	if err != nil {
+		return err
+	}
+	clock := newRunClock(startTime.Add(plan.Warmup - offset))
+	if delay := clock.getElapsed(); delay > 0 {
+		return entry.Errorf(entry.CodeTimeout, "host %s was ready %s after the measurement began; choose a later start time", host, delay)
+	}
+	usage, err := measureMachineUsage(ctx, clock, plan.Duration, nil, listProductPIDs)
+	if usage == nil {
+		return err
+	}
+	usage.Secret, usage.Name = plan.Secret, host
+	return usage.save(directory)
 }
 
 // clockGracePeriod is how long the reference clock outlasts the measurement.

@@ -160,6 +160,8 @@ type Plan struct {
 	Workload
 	Shards  []ShardPlan  `json:"shards"`
 	Workers []WorkerPlan `json:"workers"`
+	// Nodes is empty if the cluster existed before. In a run on one machine, a node's Host is its Name.
+	Nodes []PlannedNode `json:"nodes,omitempty"`
 	// ConfigPath, relative to the plan's directory unless absolute, and KeyFile give a key that may grant.
 	ConfigPath string `json:"config_path"`
 	KeyFile    string `json:"key_file,omitempty"`

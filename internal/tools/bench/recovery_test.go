@@ -10,6 +10,7 @@ import (
 // 5 ms, unless it is in one of intervals, which are in milliseconds: then it fails or takes 50 ms.
 func reportSlowIntervals(fault Fault, isFailing bool, intervals ...[2]int64) *Report {
 	plan := newPlan(Workload{Connections: 1, Rate: 1000, Duration: 10 * time.Second, EventsPerEntry: 1}, nameShards(1, countryCodes))
+	plan.addLocalWorkers(0)
 	writer := &writerResult{FailuresByStep: map[time.Duration]uint64{}}
 	for millisecond := range int64(10000) {
 		event := sample{Index: uint64(millisecond), ScheduledMicroseconds: 1000 * millisecond, AckMicroseconds: 5000}
@@ -24,7 +25,7 @@ func reportSlowIntervals(fault Fault, isFailing bool, intervals ...[2]int64) *Re
 			writer.Samples = append(writer.Samples, event)
 		}
 	}
-	return mergeResults(plan, fault, []*workerResult{{Writers: []*writerResult{writer}}})
+	return mergeResults(plan, ReportOptions{Fault: fault}, []*workerResult{{Writers: []*writerResult{writer}}})
 }
 
 func TestRecoveryEndsWithTheFirstNormalSecond(t *testing.T) {

@@ -42,13 +42,6 @@ type SecondReport struct {
 	Latencies
 }
 
-// HostReport covers the slowest view of one shard on one host.
-type HostReport struct {
-	Host  string          `json:"host"`
-	Shard entry.ShardName `json:"shard"`
-	Latencies
-}
-
 // RestartReport covers the views that started under load.
 type RestartReport struct {
 	ViewCount int `json:"view_count"`
@@ -56,12 +49,15 @@ type RestartReport struct {
 	FailedCount int `json:"failed_count"`
 	// RestoredCount is how many started from a snapshot or their saved state.
 	RestoredCount int `json:"restored_count"`
-	// These are the times from the restart until half of them, and all, had stopped, had loaded their rows, and served.
+	// These are the times from the restart until half of them, 90% and all had stopped, had loaded their rows, and served.
 	MedianStoppedSeconds float64 `json:"median_stopped_seconds"`
+	P90StoppedSeconds    float64 `json:"p90_stopped_seconds"`
 	AllStoppedSeconds    float64 `json:"all_stopped_seconds"`
 	MedianLoadedSeconds  float64 `json:"median_loaded_seconds"`
+	P90LoadedSeconds     float64 `json:"p90_loaded_seconds"`
 	AllLoadedSeconds     float64 `json:"all_loaded_seconds"`
 	MedianSeconds        float64 `json:"median_seconds"`
+	P90Seconds           float64 `json:"p90_seconds"`
 	AllSeconds           float64 `json:"all_seconds"`
 	// These cover gets of uniformly chosen keys in each view's first minute of serving.
 	ColdReadP50 *float64 `json:"cold_read_p50_ms"`
@@ -121,8 +117,7 @@ type Report struct {
 	MissingWorkers []MissingWorker `json:"missing_workers,omitempty"`
 
 	Shards []ShardReport `json:"-"`
-	// ViewHosts has the visible latency of the busiest shard on each host.
-	ViewHosts []HostReport `json:"-"`
+	Table  *Table        `json:"-"`
 	// Timeline has each second for all shards, and for the busiest.
 	Timeline []SecondReport `json:"-"`
 }
@@ -182,6 +177,8 @@ type ReportOptions struct {
 	// slowMachines were slow from slowStartTime on.
 	slowMachines  []string
 	slowStartTime time.Duration
+	// usages, by machine name, replaces the hosts' files.
+	usages map[string]*Usage
 }
 
 // BuildReport merges the result files of plan's workers, which are anywhere under directories.
@@ -195,21 +192,24 @@ func BuildReport(plan *Plan, options ReportOptions, directories ...string) (*Rep
 		return nil, entry.Errorf(entry.CodeNotFound, "%d of %d workers have no result under %v, such as worker %d on host %q; see that worker's output",
 			len(missing), len(results), directories, missing[0].Index, missing[0].Host)
 	}
-	report := mergeResults(plan, options.Fault, results)
-	if report.MissingWorkers = missing; options.slowMachines != nil {
-		report.Slow = buildSlowReport(plan, results, options.slowMachines, options.slowStartTime)
+	if options.usages == nil {
+		if options.usages, err = loadUsages(plan, directories); err != nil {
+			return nil, err
+		}
 	}
+	report := mergeResults(plan, options, results)
+	report.MissingWorkers = missing
 	return report, nil
 }
 
-func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
+func mergeResults(plan *Plan, options ReportOptions, results []*workerResult) *Report {
 	b := &reportBuilder{plan: plan, total: newLatencyHistograms(), readLatency: histogram{}, timeline: newTimeline(plan.Duration)}
-	b.ErrorCounts, b.Fault, b.SharedClient = map[entry.Code]uint64{}, fault, plan.SharedClient
+	b.ErrorCounts, b.Fault, b.SharedClient = map[entry.Code]uint64{}, options.Fault, plan.SharedClient
 	writers, views := make([][]*writerResult, len(plan.Shards)), make([][]*viewResult, len(plan.Shards))
 	var upload *writerResult
 	for index, result := range results {
 		for _, writer := range result.Writers {
-			if writer.IsUpload {
+			if writer.machine = plan.getMachineName(index); writer.IsUpload {
 				upload = writer
 			} else {
 				writers[writer.ShardIndex] = append(writers[writer.ShardIndex], writer)
@@ -231,14 +231,17 @@ func mergeResults(plan *Plan, fault Fault, results []*workerResult) *Report {
 		b.addShard(index, writers[index], views[index])
 		b.compareDigests(plan.Shards[index].Name, views[index])
 	}
-	b.addViewHosts(writers[0], views[0])
 	for index, second := range b.timeline {
 		b.Timeline = append(b.Timeline, SecondReport{Second: index, Latencies: second.getLatencies()})
 	}
 	b.Latencies = b.total.getLatencies()
 	b.ReadP99 = b.readLatency.getQuantile(0.99)
-	if fault.Time > 0 {
-		b.RecoveryTime = computeRecoveryTime(b.listEventLatencies(writers[0], views[0]), fault, plan.Duration)
+	b.Table = buildTable(plan, writers, views, options.usages, options.slowMachines)
+	if b.Fault.Time > 0 {
+		b.RecoveryTime = computeRecoveryTime(b.listEventLatencies(writers[0], views[0]), b.Fault, plan.Duration)
+	}
+	if options.slowMachines != nil {
+		b.Slow = buildSlowReport(plan, writers, views, options.slowMachines, options.slowStartTime)
 	}
 	if upload != nil {
 		b.addUpload(upload, b.listEventLatencies(writers[0], views[0]))
@@ -332,19 +335,6 @@ func (b *reportBuilder) listEventLatencies(writers []*writerResult, views []*vie
 	return events
 }
 
-func (b *reportBuilder) addViewHosts(writers []*writerResult, views []*viewResult) {
-	for index, view := range views {
-		latencies, visibility := newLatencyHistograms(), newVisibility(views[index:index+1])
-		for _, writer := range writers {
-			for _, sample := range writer.Samples {
-				latencies.ack.addLatency(time.Duration(sample.AckMicroseconds)*time.Microsecond, 1)
-				latencies.addDeliveries(visibility, sample, 1)
-			}
-		}
-		b.ViewHosts = append(b.ViewHosts, HostReport{Host: view.machine, Shard: b.plan.Shards[0].Name, Latencies: latencies.getLatencies()})
-	}
-}
-
 func (b *reportBuilder) compareDigests(shard entry.ShardName, views []*viewResult) {
 	byPosition := map[uint64][]viewDigest{}
 	for _, view := range views {
@@ -382,16 +372,17 @@ func (b *reportBuilder) addRestart(results []*workerResult) {
 	if b.Restart.ViewCount = len(startTimes); len(startTimes) == 0 {
 		return
 	}
-	b.Restart.MedianStoppedSeconds, b.Restart.AllStoppedSeconds = findMedianAndMaximum(stopTimes)
-	b.Restart.MedianLoadedSeconds, b.Restart.AllLoadedSeconds = findMedianAndMaximum(loadTimes)
-	b.Restart.MedianSeconds, b.Restart.AllSeconds = findMedianAndMaximum(startTimes)
+	b.Restart.MedianStoppedSeconds, b.Restart.P90StoppedSeconds, b.Restart.AllStoppedSeconds = summarizeTimes(stopTimes)
+	b.Restart.MedianLoadedSeconds, b.Restart.P90LoadedSeconds, b.Restart.AllLoadedSeconds = summarizeTimes(loadTimes)
+	b.Restart.MedianSeconds, b.Restart.P90Seconds, b.Restart.AllSeconds = summarizeTimes(startTimes)
 	b.Restart.ColdReadP50, b.Restart.ColdReadP99 = coldReadLatency.getQuantile(0.5), coldReadLatency.getQuantile(0.99)
 	b.Restart.Latencies = b.timeline.getLatencies(b.plan.getEventTime(), slices.Max(startTimes))
 }
 
-func findMedianAndMaximum(times []time.Duration) (medianSeconds, maxSeconds float64) {
+func summarizeTimes(times []time.Duration) (medianSeconds, p90Seconds, maxSeconds float64) {
 	slices.Sort(times)
-	return roundToHundredths(times[len(times)/2].Seconds()), roundToHundredths(times[len(times)-1].Seconds())
+	getSeconds := func(fraction float64) float64 { return roundToHundredths(selectByFraction(times, fraction).Seconds()) }
+	return getSeconds(0.5), getSeconds(0.9), getSeconds(1)
 }
 
 func (b *reportBuilder) addErasure(writers []*writerResult) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-const resultExtension = ".result"
+// A worker's file has resultExtension, and a host's machineUsage has usageExtension.
+const resultExtension, usageExtension = ".result", ".usage"
 
 // workerResult is what one worker measured. All times are readings of its runClock.
 type workerResult struct {
@@ -40,6 +42,8 @@ type workerResult struct {
 type writerResult struct {
 	ShardIndex int
 	IsUpload   bool
+	// machine is not in the file. The report takes it from the plan.
+	machine string
 	// AcknowledgedCount counts the receipts, and failed conditions, that arrived during the measured duration.
 	AcknowledgedCount uint64
 	// AckLatency covers the events that were scheduled during the measured duration.
@@ -118,52 +122,82 @@ func (v *violations) merge(other violations) {
 }
 
 func (r *workerResult) save(directory string) error {
-	file, err := os.Create(filepath.Join(directory, fmt.Sprintf("worker-%d%s", r.WorkerIndex, resultExtension)))
+	return saveResultFile(filepath.Join(directory, fmt.Sprintf("worker-%d%s", r.WorkerIndex, resultExtension)), r)
+}
+
+func (u *machineUsage) save(directory string) error {
+	return saveResultFile(filepath.Join(directory, "host-"+url.PathEscape(u.Name)+usageExtension), u)
+}
+
+func saveResultFile(path string, value any) error {
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	compressor, err := zstd.NewWriter(file)
 	if err == nil {
-		err = errors.Join(gob.NewEncoder(compressor).Encode(r), compressor.Close())
+		err = errors.Join(gob.NewEncoder(compressor).Encode(value), compressor.Close())
 	}
 	return errors.Join(err, file.Close())
 }
 
-func loadResult(path string) (*workerResult, error) {
+func loadResultFile(path string, value any) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	decompressor, err := zstd.NewReader(file)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer decompressor.Close()
-	var result workerResult
-	if err := gob.NewDecoder(decompressor).Decode(&result); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
+	if err := gob.NewDecoder(decompressor).Decode(value); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
 	}
-	return &result, nil
+	return nil
+}
+
+// visitResultFiles decodes each file with extension under directories.
+func visitResultFiles[T any](directories []string, extension string, visit func(*T)) error {
+	for _, directory := range directories {
+		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || filepath.Ext(path) != extension {
+				return err
+			}
+			value := new(T)
+			if err = loadResultFile(path, value); err == nil {
+				visit(value)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadUsages returns the usage of each host of plan that has a file under directories.
+func loadUsages(plan *Plan, directories []string) (map[string]*Usage, error) {
+	usages := map[string]*Usage{}
+	return usages, visitResultFiles(directories, usageExtension, func(usage *machineUsage) {
+		if usage.Secret == plan.Secret {
+			usages[usage.Name] = usage.computeUsage(plan.Duration)
+		}
+	})
 }
 
 // loadResults returns the result of each worker of plan, or nil where no file under directories has it.
 func loadResults(plan *Plan, directories []string) ([]*workerResult, error) {
 	results := make([]*workerResult, len(plan.Workers))
-	for _, directory := range directories {
-		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || filepath.Ext(path) != resultExtension {
-				return err
-			}
-			result, err := loadResult(path)
-			if err == nil && result.Secret == plan.Secret {
-				results[result.WorkerIndex] = result
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
+	err := visitResultFiles(directories, resultExtension, func(result *workerResult) {
+		if result.Secret == plan.Secret {
+			results[result.WorkerIndex] = result
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	first := slices.IndexFunc(results, func(result *workerResult) bool { return result != nil })
 	for index, result := range results {

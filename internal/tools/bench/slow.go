@@ -116,23 +116,12 @@ type SlowReport struct {
 	Latencies
 }
 
-func buildSlowReport(plan *Plan, results []*workerResult, machines []string, startTime time.Duration) *SlowReport {
-	writers, views := make([][]*writerResult, len(plan.Shards)), make([][]*viewResult, len(plan.Shards))
-	for index, result := range results {
-		for _, writer := range result.Writers {
-			if !writer.IsUpload {
-				writers[writer.ShardIndex] = append(writers[writer.ShardIndex], writer)
-			}
-		}
-		for _, view := range result.Views {
-			if !slices.Contains(machines, plan.getMachineName(index)) {
-				views[view.ShardIndex] = append(views[view.ShardIndex], view)
-			}
-		}
-	}
+// buildSlowReport takes the results by shard index.
+func buildSlowReport(plan *Plan, writers [][]*writerResult, views [][]*viewResult, machines []string, startTime time.Duration) *SlowReport {
 	latencies := newLatencyHistograms()
 	for index, shard := range plan.Shards {
-		visibility, weight := newVisibility(views[index]), shard.SampleInterval*uint64(plan.EventsPerEntry)
+		otherViews := slices.DeleteFunc(slices.Clone(views[index]), func(view *viewResult) bool { return slices.Contains(machines, view.machine) })
+		visibility, weight := newVisibility(otherViews), shard.SampleInterval*uint64(plan.EventsPerEntry)
 		for _, writer := range writers[index] {
 			for _, sample := range writer.Samples {
 				if sample.ScheduledMicroseconds < startTime.Microseconds() {

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -21,7 +20,8 @@ const pauseDuration = 2 * time.Second
 
 // supervisionResult is what superviseMachines measured.
 type supervisionResult struct {
-	// The mean numbers of cores are nil on a system without procfs.
+	// The mean numbers of cores, and usages, are nil on a system without procfs.
+	usages                   map[string]*Usage
 	serverCores, stolenCores *float64
 	// signalTime is 0 if no signal was sent.
 	signalTime   time.Duration
@@ -57,47 +57,35 @@ func (r *localRun) superviseMachines(ctx context.Context, clock runClock) (measu
 			return r.Slow.slowDownMachines(ctx, machines, clock, r.Duration)
 		})
 	}
-	firstStolenSeconds := readStolenSeconds()
-	// A node that is killed counts up to its last reading.
-	first, last := map[int]float64{}, map[int]float64{}
-	for at := time.Duration(0); at < r.Duration+pollInterval && clock.waitUntil(ctx, min(at, r.Duration)) == nil; at += pollInterval {
-		for _, process := range r.cluster.Nodes {
-			if pid := process.GetPID(); at == 0 {
-				readCPUSeconds(pid, first)
-			} else {
-				readCPUSeconds(pid, last)
-			}
-		}
-	}
-	var seconds float64
-	for pid := range last {
-		seconds += last[pid] - first[pid]
-	}
-	if len(last) > 0 {
-		measured.serverCores = new(roundToHundredths(seconds / r.Duration.Seconds()))
-		measured.stolenCores = new(roundToHundredths((readStolenSeconds() - firstStolenSeconds) / r.Duration.Seconds()))
-	}
+	group.Go(func() error { return r.measureUsage(ctx, clock, &measured) })
 	err = group.Wait()
 	return measured, err
 }
 
-// readStolenSeconds returns how long this machine's cores have waited for a hypervisor, or 0 without procfs.
-func readStolenSeconds() float64 {
-	if files, err := procfs.NewDefaultFS(); err == nil {
-		if stat, err := files.Stat(); err == nil {
-			return stat.CPUTotal.Steal
-		}
-	}
-	return 0
-}
+// localMachineName names the real machine of a run on one machine.
+const localMachineName = "this machine"
 
-// readCPUSeconds sets seconds[pid], unless the process has ended or the system has no procfs.
-func readCPUSeconds(pid int, seconds map[int]float64) {
-	if process, err := procfs.NewProc(pid); err == nil {
-		if stat, err := process.Stat(); err == nil {
-			seconds[pid] = stat.CPUTime()
+func (r *localRun) measureUsage(ctx context.Context, clock runClock, measured *supervisionResult) error {
+	machines := slices.Concat(r.nodes, r.workers)
+	pids := make([]int, len(machines))
+	for index, machine := range machines {
+		pids[index] = machine.getPID()
+	}
+	usage, err := measureMachineUsage(ctx, clock, r.Duration, r.ServerCPUs, func() []int { return pids })
+	if usage == nil {
+		return err
+	}
+	measured.usages = map[string]*Usage{localMachineName: usage.computeUsage(r.Duration)}
+	var serverCores float64
+	for index, machine := range machines {
+		processUsage := usage.Processes[pids[index]].computeUsage(r.Duration, 1)
+		if measured.usages[machine.name] = processUsage; index < len(r.nodes) {
+			serverCores += processUsage.Computing + processUsage.System
 		}
 	}
+	measured.serverCores = new(roundToHundredths(serverCores))
+	measured.stolenCores = new(roundToHundredths(measured.usages[localMachineName].Stolen * float64(usage.CoreCount)))
+	return nil
 }
 
 // selectSlowMachines waits until the machines are to become slow.
