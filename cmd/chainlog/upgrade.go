@@ -24,7 +24,7 @@ func newUpgradeCommand(app *application) *cobra.Command {
 			return err
 		})
 	}
-	command := &cobra.Command{Use: "upgrade", Short: "Show or raise a country's feature level"}
+	command := &cobra.Command{Use: "upgrade", Short: "Show or raise a country's feature level, or migrate its data"}
 	command.AddCommand(&cobra.Command{
 		Use:     "status COUNTRY",
 		Short:   "Print each node's and witness's version, the feature level, and the clients that are too old",
@@ -40,7 +40,7 @@ nodes refuse the clients, views and nodes that lack the level with unsupported_v
 		Example: "  chainlog upgrade finalize nl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    newRunner((*operator.Operator).FinalizeUpgrade),
-	})
+	}, newMigrateCommand(app))
 	return command
 }
 
@@ -60,6 +60,9 @@ func (app *application) printUpgradeStatus(status operator.UpgradeStatus) {
 
 func (app *application) printFeatureLevel(status operator.UpgradeStatus, maxClientCount int) {
 	app.printText("\n%s is at feature level %d of %d.", status.Country, status.FeatureLevel, status.LatestFeatureLevel)
+	if status.NeedsMigration {
+		app.printText("Nodes of this release need 'chainlog upgrade migrate %s'.", status.Country)
+	}
 	if len(status.PendingFixes) > 0 {
 		app.printText("Not in force until 'chainlog upgrade finalize %s':", status.Country)
 	}

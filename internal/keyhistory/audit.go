@@ -11,7 +11,7 @@ import (
 func (h History) HasFormerKeys(backfilled entry.BackfilledGrant) bool {
 	grant, count := h[backfilled.Position], len(backfilled.FormerKeys)
 	// A later rotation by an ancestor has replaced all these keys, so the count has no effect.
-	return grant != nil && count < len(grant.keys) && slices.Equal(grant.keys[:count], backfilled.FormerKeys) &&
+	return grant != nil && count < len(grant.Keys) && slices.Equal(grant.Keys[:count], backfilled.FormerKeys) &&
 		(grant.replacedCount > count || uint64(grant.replacedCount) == backfilled.ReplacedCount)
 }
 
@@ -24,11 +24,11 @@ func (h History) ListPossibleIssuerKeys(copies History) map[uint64][]entry.Publi
 	}
 	for position, copied := range copies {
 		for _, original := range bySubject[copied.Subject] {
-			if !original.matchesCopy(copied.Grant, copied.issuedAt) {
+			if !original.matchesCopy(copied.Grant, copied.IssuedAt) {
 				continue
 			}
-			for ancestor := h[original.parent]; ancestor != nil; ancestor = h[ancestor.parent] {
-				keys[position] = append(keys[position], ancestor.keys...)
+			for ancestor := h[original.Parent]; ancestor != nil; ancestor = h[ancestor.Parent] {
+				keys[position] = append(keys[position], ancestor.Keys...)
 			}
 		}
 	}

@@ -20,10 +20,10 @@ func (h History) BuildFormerKeys(state *verifier.Verifier) ([][]byte, error) {
 		count, past := state.GetRevocations().CountUntrackedRotations(&grant), h[grant.Position]
 		if count == 0 {
 			continue
-		} else if past == nil || len(past.keys) != len(grant.Rotations)+1 {
+		} else if past == nil || len(past.Keys) != len(grant.Rotations)+1 {
 			return nil, entry.Errorf(entry.CodeNotReady, "the history of shard %s lacks records of grant %d", state.GetShardName(), grant.Position)
 		}
-		grants = append(grants, entry.BackfilledGrant{Position: grant.Position, FormerKeys: past.keys[:count], ReplacedCount: uint64(min(past.replacedCount, count))})
+		grants = append(grants, entry.BackfilledGrant{Position: grant.Position, FormerKeys: past.Keys[:count], ReplacedCount: uint64(min(past.replacedCount, count))})
 	}
 	return encodeEntries(grants), nil
 }
@@ -31,7 +31,7 @@ func (h History) BuildFormerKeys(state *verifier.Verifier) ([][]byte, error) {
 // BuildIssuerKeys returns the backfill entries for the copies of originals in state, whose history is h, and the final one.
 func (h History) BuildIssuerKeys(state *verifier.Verifier, originals []Original) [][]byte {
 	var grants []entry.BackfilledGrant
-	for grant, matches := range h.matchCopies(state, originals) {
+	for grant, matches := range h.MatchCopies(state, originals) {
 		if !state.GetRevocations().AcceptsIssuerKeys(grant) {
 			continue
 		}

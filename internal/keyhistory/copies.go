@@ -7,8 +7,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// matchCopies yields each live grant of state, whose history is h, that is a copy of some of originals, with those.
-func (h History) matchCopies(state *verifier.Verifier, originals []Original) iter.Seq2[*verifier.Grant, []Original] {
+// MatchCopies yields each live grant of state, whose history is h, that is a copy of some of originals, with those.
+func (h History) MatchCopies(state *verifier.Verifier, originals []Original) iter.Seq2[*verifier.Grant, []Original] {
 	bySubject := map[string][]Original{}
 	for _, original := range originals {
 		bySubject[original.Subject] = append(bySubject[original.Subject], original)
@@ -21,7 +21,7 @@ func (h History) matchCopies(state *verifier.Verifier, originals []Original) ite
 				continue
 			}
 			matches := slices.DeleteFunc(slices.Clone(bySubject[grant.Subject]), func(original Original) bool {
-				return !original.MatchesCopy(issuingShard, copied.Grant, copied.issuedAt)
+				return !original.MatchesCopy(issuingShard, copied.Grant, copied.IssuedAt)
 			})
 			if len(matches) > 0 && !yield(&grant, matches) {
 				return

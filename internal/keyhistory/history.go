@@ -14,15 +14,16 @@ import (
 // Grant is a live or ended grant as it was issued.
 type Grant struct {
 	*entry.Grant
-	parent   uint64
-	issuedAt int64
-	// keys has the first key and that of each rotation. replacedCount counts those before the last rotation by an ancestor.
-	keys          []entry.PublicKey
+	Parent   uint64
+	IssuedAt int64
+	// Keys has the first key and that of each rotation. replacedCount counts those before the last rotation by an ancestor.
+	Keys          []entry.PublicKey
 	replacedCount int
-	// assignments has the entry that set each of keys.
+	// assignments has the entry that set each of Keys.
 	assignments []assignment
-	// revokedAt is the position of a revoke entry that names this grant, or 0.
-	revokedAt uint64
+	// RevokedAt is the position of a revoke entry that names this grant, or 0. RevokedTimestamp is that entry's.
+	RevokedAt        uint64
+	RevokedTimestamp int64
 }
 
 type assignment struct {
@@ -41,13 +42,13 @@ func (g *Grant) countAssignments(position uint64) int {
 // isHeldBy reports whether g had key before the entry at position.
 func (g *Grant) isHeldBy(key entry.PublicKey, position uint64) bool {
 	count := g.countAssignments(position)
-	return count > 0 && g.keys[count-1] == key
+	return count > 0 && g.Keys[count-1] == key
 }
 
 // isControlledBy reports whether key controlled g before the entry at position.
 func (g *Grant) isControlledBy(key entry.PublicKey, position uint64) bool {
 	count := g.countAssignments(position)
-	return count > 0 && slices.Contains(g.keys[g.assignments[count-1].replacedCount:count], key)
+	return count > 0 && slices.Contains(g.Keys[g.assignments[count-1].replacedCount:count], key)
 }
 
 // History has a shard's grants by position.
@@ -59,15 +60,15 @@ func (h History) AddRecord(position uint64, timestamp int64, e *entry.Entry) {
 		timestamp, e = e.Inherit.Record.Timestamp, e.GetAuthorityEntry()
 	}
 	if created := e.GetCreatedGrant(); created != nil {
-		h[position] = &Grant{Grant: created, parent: e.Grant, issuedAt: timestamp, keys: []entry.PublicKey{created.PublicKey}, assignments: []assignment{{position, timestamp, 0}}}
+		h[position] = &Grant{Grant: created, Parent: e.Grant, IssuedAt: timestamp, Keys: []entry.PublicKey{created.PublicKey}, assignments: []assignment{{position, timestamp, 0}}}
 	} else if e.Rotate != nil && h[e.Rotate.Grant] != nil {
 		grant := h[e.Rotate.Grant]
 		if e.Grant != e.Rotate.Grant {
-			grant.replacedCount = len(grant.keys)
+			grant.replacedCount = len(grant.Keys)
 		}
-		grant.keys, grant.assignments = append(grant.keys, e.Rotate.PublicKey), append(grant.assignments, assignment{position, timestamp, grant.replacedCount})
+		grant.Keys, grant.assignments = append(grant.Keys, e.Rotate.PublicKey), append(grant.assignments, assignment{position, timestamp, grant.replacedCount})
 	} else if e.Revoke != nil && h[e.Revoke.Grant] != nil {
-		h[e.Revoke.Grant].revokedAt = position
+		h[e.Revoke.Grant].RevokedAt, h[e.Revoke.Grant].RevokedTimestamp = position, timestamp
 	}
 }
 
@@ -85,19 +86,19 @@ type Original struct {
 func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool) (originals []Original) {
 	positions, keysBelow := slices.Sorted(maps.Keys(h)), map[uint64][]entry.PublicKey{}
 	for _, position := range positions {
-		if parent := h[position].parent; parent != entry.GenesisPosition && h[parent] != nil && keysBelow[parent] == nil {
-			keys := slices.Clone(h[parent].keys[h[parent].replacedCount:])
+		if parent := h[position].Parent; parent != entry.GenesisPosition && h[parent] != nil && keysBelow[parent] == nil {
+			keys := slices.Clone(h[parent].Keys[h[parent].replacedCount:])
 			if _, isLive := state.FindLiveGrant(parent); isLive && !includesFormerKeys {
 				keys = keys[len(keys)-1:]
 			}
 			slices.Reverse(keys)
-			keysBelow[parent] = slices.Concat(keys[:1], keysBelow[h[parent].parent], keys[1:])
+			keysBelow[parent] = slices.Concat(keys[:1], keysBelow[h[parent].Parent], keys[1:])
 		}
 	}
 	for _, position := range positions {
-		original := Original{h[position], state.GetShardName(), keysBelow[h[position].parent]}
-		for _, other := range state.ListGrantsOf(original.keys[len(original.keys)-1]) {
-			if other.Subject == original.Subject && other.Parent != original.parent && other.IsLive(state.GetTimestamp()) {
+		original := Original{h[position], state.GetShardName(), keysBelow[h[position].Parent]}
+		for _, other := range state.ListGrantsOf(original.Keys[len(original.Keys)-1]) {
+			if other.Subject == original.Subject && other.Parent != original.Parent && other.IsLive(state.GetTimestamp()) {
 				original.IssuerKeys = slices.DeleteFunc(slices.Clone(original.IssuerKeys), func(key entry.PublicKey) bool { return !slices.Contains(keysBelow[other.Parent], key) })
 			}
 		}
@@ -115,7 +116,7 @@ func (o Original) MatchesCopy(shard entry.ShardName, copied *entry.Grant, issued
 }
 
 func (g *Grant) matchesCopy(copied *entry.Grant, issuedAt int64) bool {
-	return g.issuedAt <= issuedAt && g.Subject == copied.Subject && slices.Contains(g.keys, copied.PublicKey) &&
+	return g.IssuedAt <= issuedAt && g.Subject == copied.Subject && slices.Contains(g.Keys, copied.PublicKey) &&
 		g.ExpiresAt == copied.ExpiresAt && g.Permissions.Contains(copied.Permissions)
 }
 

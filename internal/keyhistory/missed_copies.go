@@ -46,7 +46,7 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 	destination, source := timeline{state, h}, timeline{sourceState, sourceHistory}
 	// The creator's keys are no issuer keys.
 	hasRevokedKey := func(ancestor *Grant) bool {
-		return ancestor != sourceHistory[entry.GenesisPosition] && slices.ContainsFunc(ancestor.keys, func(key entry.PublicKey) bool { return byKey[key] != nil })
+		return ancestor != sourceHistory[entry.GenesisPosition] && slices.ContainsFunc(ancestor.Keys, func(key entry.PublicKey) bool { return byKey[key] != nil })
 	}
 	var originals []Original
 	bySubject := map[string][]*Grant{}
@@ -56,21 +56,21 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 		}
 	}
 	recorded, missed := state.GetRevocations(), MissedCopies{}
-	for grant, matches := range h.matchCopies(state, originals) {
+	for grant, matches := range h.MatchCopies(state, originals) {
 		copied := h[grant.Position]
 		isIssuerKey := func(key entry.PublicKey) bool { return recorded.HasIssuerKey(grant.Position, key) }
 		for _, original := range matches {
 			for _, ancestor := range source.listAncestors(original.Grant) {
-				if !slices.ContainsFunc(ancestor.keys, isIssuerKey) {
+				if !slices.ContainsFunc(ancestor.Keys, isIssuerKey) {
 					continue
 				}
-				for index, key := range ancestor.keys {
+				for index, key := range ancestor.Keys {
 					for _, revocation := range byKey[key] {
 						position := source.findEffectivePosition(revocation)
 						if !recorded.WasBelowKey(grant, revocation.Signer) || !ancestor.isControlledBy(key, position) {
 							continue
 						}
-						holder := original.keys[max(original.countAssignments(position), 1)-1]
+						holder := original.Keys[max(original.countAssignments(position), 1)-1]
 						survivors := slices.DeleteFunc(slices.Clone(bySubject[grant.Subject]), func(other *Grant) bool {
 							return !other.isHeldBy(holder, position) || !source.outlivesRevocation(other, revocation)
 						})
@@ -79,7 +79,7 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 							if err != nil {
 								return nil, err
 							}
-							timestamp = max(timestamp, copied.issuedAt, ancestor.assignments[index].timestamp)
+							timestamp = max(timestamp, copied.IssuedAt, ancestor.assignments[index].timestamp)
 							survivors = slices.DeleteFunc(survivors, func(other *Grant) bool { return other.IsExpired(timestamp) })
 						}
 						if len(survivors) == 0 {
@@ -127,7 +127,7 @@ type timeline struct {
 
 // listAncestors omits the root keys.
 func (t timeline) listAncestors(grant *Grant) (ancestors []*Grant) {
-	for ancestor := t.history[grant.parent]; ancestor != nil; ancestor = t.history[ancestor.parent] {
+	for ancestor := t.history[grant.Parent]; ancestor != nil; ancestor = t.history[ancestor.Parent] {
 		ancestors = append(ancestors, ancestor)
 	}
 	return ancestors
@@ -163,7 +163,7 @@ func (t timeline) isSignedAbove(grant *Grant, revocation *verifier.Revocation) b
 		slices.ContainsFunc(t.listAncestors(grant), func(ancestor *Grant) bool {
 			// A port lacks the order of an inherited revocation and the signer's rotations, but has the subject paths that it held then.
 			return ancestor.isHeldBy(revocation.Signer, position) || saved != nil && saved.Position == 0 &&
-				slices.Contains(ancestor.keys, revocation.Signer) && recorded.HasSignerPath(saved, ancestor.assignments[0].position)
+				slices.Contains(ancestor.Keys, revocation.Signer) && recorded.HasSignerPath(saved, ancestor.assignments[0].position)
 		}))
 }
 
@@ -175,8 +175,8 @@ func (t timeline) outlivesRevocation(grant *Grant, revocation *verifier.Revocati
 			isSelfRevocation := earlier.Signer == earlier.PublicKey && member.isHeldBy(earlier.PublicKey, earlier.Position)
 			return earlier.Position < position && member.isControlledBy(earlier.PublicKey, earlier.Position) && (isSelfRevocation || t.isSignedAbove(member, earlier))
 		}
-		return member.isControlledBy(revocation.PublicKey, position) || member.revokedAt != 0 && member.revokedAt < position ||
-			slices.ContainsFunc(member.keys, func(key entry.PublicKey) bool {
+		return member.isControlledBy(revocation.PublicKey, position) || member.RevokedAt != 0 && member.RevokedAt < position ||
+			slices.ContainsFunc(member.Keys, func(key entry.PublicKey) bool {
 				return slices.ContainsFunc(t.state.GetRevocations().ListRevocationsOf(key), endsMember)
 			})
 	})

@@ -29,7 +29,9 @@ const (
 // Cluster is a temporary cluster that ends with its test.
 type Cluster struct {
 	*devcluster.Cluster
-	t testing.TB
+	// Executable is the binary that Run uses.
+	Executable string
+	t          testing.TB
 }
 
 // StartCluster starts a cluster, by default of the one shard nl/rtm. When the test ends, a panic
@@ -60,7 +62,7 @@ func CreateCluster(t testing.TB, options devcluster.Options) *Cluster {
 			t.Errorf("close the cluster: %v", err)
 		}
 	})
-	return &Cluster{cluster, t}
+	return &Cluster{cluster, options.Executable, t}
 }
 
 // AttachCluster gives access to nodes that the test has started by other means. It has no
@@ -94,7 +96,7 @@ func AttachCluster(t testing.TB, configPath, logPattern string) *Cluster {
 			}
 		}
 	})
-	return &Cluster{&devcluster.Cluster{ConfigPath: configPath, Client: logClient}, t}
+	return &Cluster{&devcluster.Cluster{ConfigPath: configPath, Client: logClient}, GetExecutable(t), t}
 }
 
 func checkLogs(t testing.TB, processes []*devcluster.Process) {
@@ -117,7 +119,7 @@ func checkLogs(t testing.TB, processes []*devcluster.Process) {
 // unless arguments has its own --timeout.
 func (c *Cluster) Run(stdin string, arguments ...string) Result {
 	c.t.Helper()
-	return Run(c.t, stdin, append([]string{"--json", "--config", c.ConfigPath, "--timeout", Timeout.String()}, arguments...)...)
+	return runExecutable(c.t, c.Executable, stdin, append([]string{"--json", "--config", c.ConfigPath, "--timeout", Timeout.String()}, arguments...)...)
 }
 
 // MustRun is Run for a command that must exit with 0.

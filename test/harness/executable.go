@@ -24,8 +24,13 @@ func (r Result) String() string {
 // Run runs chainlog with stdin as its standard input. It may be called from any goroutine.
 func Run(t testing.TB, stdin string, arguments ...string) Result {
 	t.Helper()
+	return runExecutable(t, GetExecutable(t), stdin, arguments...)
+}
+
+func runExecutable(t testing.TB, executable, stdin string, arguments ...string) Result {
+	t.Helper()
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), GetExecutable(t), arguments...)
+	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(stdin), &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		t.Errorf("run chainlog %q: %v", arguments, err)

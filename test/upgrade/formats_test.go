@@ -67,7 +67,7 @@ func (r release) checkRefusal(t *testing.T, executable string, format storedForm
 
 func checkReleaseRefusesNewFormats(t *testing.T, commit string) {
 	t.Parallel()
-	executable := buildRelease(t, commit)
+	executable := harness.BuildRelease(t, commit)
 	archiveCommit := commit
 	if commit == level3Release {
 		archiveCommit = latestRelease

@@ -34,7 +34,7 @@ func startSpareNode(t *testing.T, cluster *harness.Cluster, country, executable 
 
 func TestNodesRefuseAFeatureLevelThatANodeMayNotSupport(t *testing.T) {
 	t.Parallel()
-	previous := buildRelease(t, previousRelease)
+	previous := harness.BuildRelease(t, previousRelease)
 	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
 	spare := startSpareNode(t, cluster, "nl", previous)
 	raiseLevel := func(ctx context.Context) error {

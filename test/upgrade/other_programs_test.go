@@ -14,7 +14,7 @@ import (
 
 func TestFinalizeRefusesWhileAWitnessRunsAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	previous := buildRelease(t, previousRelease)
+	previous := harness.BuildRelease(t, previousRelease)
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}, NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
 	witnessNode := startSpareNode(t, cluster, "de", previous)
 	witness := harness.DecodeLine[struct{ Name, Key, URL string }](t, cluster.MustRun("", "witness", "key", "de", witnessNode.Name))
@@ -34,7 +34,7 @@ func TestFinalizeRefusesWhileAWitnessRunsAnEarlierRelease(t *testing.T) {
 
 func TestPreviousReleaseMovesAReplicaToAnUpgradedNode(t *testing.T) {
 	t.Parallel()
-	previous := buildRelease(t, previousRelease)
+	previous := harness.BuildRelease(t, previousRelease)
 	cluster := startPreviousCluster(t, previous, previousRelease)
 	spare := startSpareNode(t, cluster, "nl", harness.GetExecutable(t))
 	cluster.MustRun("", "status", "--wait")

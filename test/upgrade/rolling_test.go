@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -32,26 +31,6 @@ const (
 	level3Release   = "6ee425e9bfd5"
 )
 
-// buildRelease needs a checkout with commit, unlike a source archive.
-func buildRelease(t *testing.T, commit string) string {
-	testutil.SkipIfShort(t)
-	directory, git := t.TempDir(), []string{"-C", harness.GetModuleRoot()}
-	testutil.RequirePrerequisite(t, "git and commit "+commit, exec.Command("git", append(git, "cat-file", "-e", commit)...).Run())
-	return harness.BuildOnce(t, "chainlog-"+commit, func(path string) error {
-		for _, command := range []*exec.Cmd{
-			exec.Command("git", append(git, "archive", "--output", filepath.Join(directory, "source.tar"), commit)...),
-			exec.Command("tar", "-xf", "source.tar"),
-			exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/chainlog"),
-		} {
-			command.Dir = directory
-			if output, err := command.CombinedOutput(); err != nil {
-				return fmt.Errorf("%s: %w\n%s", command, err, output)
-			}
-		}
-		return nil
-	})
-}
-
 // startPreviousCluster starts a country that executable has created, with that program on each node and view.
 func startPreviousCluster(t *testing.T, executable, commit string) *harness.Cluster {
 	harness.LockFixedPorts(t, commit)
@@ -67,9 +46,7 @@ func startPreviousCluster(t *testing.T, executable, commit string) *harness.Clus
 	}
 	testutil.RequireNoError(t, dev.Wait())
 	cluster := harness.CreateCluster(t, devcluster.Options{Directory: directory})
-	for _, process := range slices.Concat(cluster.Nodes, cluster.Views) {
-		process.Command[0] = executable
-	}
+	cluster.SetExecutable(executable)
 	testutil.RequireNoError(t, cluster.StartProcesses(harness.NewContext(t)))
 	return cluster
 }
@@ -107,6 +84,14 @@ func startAppendProcess(t *testing.T, executable string, cluster *harness.Cluste
 		}
 	}()
 	return p
+}
+
+// stop ends the input, and waits until the process has succeeded.
+func (p *appendProcess) stop(t *testing.T) {
+	p.endInput()
+	if err := p.command.Wait(); err != nil {
+		t.Fatalf("%s: %v\n%s", p.name, err, &p.stderr)
+	}
 }
 
 func waitForResults(t *testing.T, processes []*appendProcess) {
@@ -160,7 +145,7 @@ func TestLevel3ReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 // checkRollingUpgrade upgrades a country that the release at commit has created, at its highest feature level.
 func checkRollingUpgrade(t *testing.T, commit string, level entry.FeatureLevel) {
 	t.Parallel()
-	previous := buildRelease(t, commit)
+	previous := harness.BuildRelease(t, commit)
 	cluster, outboxDirectory := startPreviousCluster(t, previous, commit), t.TempDir()
 	writers := []*appendProcess{
 		startAppendProcess(t, previous, cluster, "country", "nl"),
@@ -193,10 +178,7 @@ func checkRollingUpgrade(t *testing.T, commit string, level entry.FeatureLevel) 
 		t.Errorf("expected the pending fixes: %s", result)
 	}
 	for _, writer := range writers {
-		writer.endInput()
-		if err := writer.command.Wait(); err != nil {
-			t.Fatalf("%s: %v\n%s", writer.name, err, &writer.stderr)
-		}
+		writer.stop(t)
 	}
 	// These programs run across the change of the level.
 	lateWriter := startAppendProcess(t, previous, cluster, "late", "nl/rtm", "--outbox-directory", outboxDirectory)

@@ -14,7 +14,7 @@ import (
 func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 	t.Parallel()
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "HTTPS://BRAND.EXAMPLE/00/195212340000000010"
-	previous := buildRelease(t, previousRelease)
+	previous := harness.BuildRelease(t, previousRelease)
 	cluster := startPreviousCluster(t, previous, previousRelease)
 	holdPosition := appendWithExecutable(t, previous, cluster, fmt.Sprintf(`{"key":%q,"type":"customs_hold"}`, storedKey))
 	for _, node := range cluster.Nodes {

@@ -25,7 +25,7 @@ func requireRefusal(t *testing.T, expected, executable string, arguments ...stri
 
 func TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore(t *testing.T) {
 	t.Parallel()
-	executable := buildRelease(t, level3Release)
+	executable := harness.BuildRelease(t, level3Release)
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelProvedFacts - 1, ObjectStore: "file://" + t.TempDir()})
 	process := cluster.Nodes[0]
 	configPath := process.Command[slices.Index(process.Command, "--config")+1]
@@ -43,7 +43,7 @@ func TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore(t *testing.T) {
 	requireRefusal(t, "format version", executable, "fsck", "--config", configPath)
 
 	restore := []string{"restore", "--from-store", testutil.Must(node.LoadConfig(configPath)).ObjectStore, "--config", configPath}
-	for _, earlier := range []string{executable, buildRelease(t, latestRelease)} {
+	for _, earlier := range []string{executable, harness.BuildRelease(t, latestRelease)} {
 		testutil.RequireNoError(t, process.Wipe())
 		requireRefusal(t, "needs-feature-level-5", earlier, restore...)
 	}

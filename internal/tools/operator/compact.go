@@ -143,7 +143,7 @@ type Compaction struct {
 // Compact is CompactShard for every tombstone that was acknowledged before the call.
 func (o *Operator) Compact(ctx context.Context, shard entry.ShardName) (Compaction, error) {
 	result, request := Compaction{Shard: shard}, &api.CompactRequest{Shard: string(shard)}
-	err := o.waitUntil(ctx, func() (string, error) {
+	err := o.WaitUntil(ctx, func() (string, error) {
 		head, isConfirmed, err := o.Client.GetHead(ctx, shard, 0)
 		if result.Position, request.MinPosition, request.Root = head.Size, head.Size, head.Root[:]; err != nil || isConfirmed {
 			return "", err

@@ -20,7 +20,7 @@ func (o *Operator) endorseOpenMove(ctx context.Context, name entry.ShardName) er
 	if !name.IsRegistry() {
 		return nil
 	}
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		state, err := o.Client.GetRegistry(ctx, o.Country)
 		if err != nil || !needsEndorsement(state, name) {
 			return "", err

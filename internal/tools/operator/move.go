@@ -143,7 +143,7 @@ func (o *Operator) changeSets(ctx context.Context, shard registry.ShardDefinitio
 // CoverPosition lowers the starts of the shard's open replica sets to its position. A restore or a recovery
 // can put that before the last move, where only retired nodes may sign heads.
 func (o *Operator) CoverPosition(ctx context.Context, name entry.ShardName) error {
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		cluster, shard, err := fetchShardState(ctx, o.Client, name)
 		if err != nil || len(planExtensions(shard, entry.GenesisPosition)) == 0 {
 			return "", err
@@ -253,7 +253,7 @@ func (s *clusterState) findAvailableNode(name string, members []entry.Node) (ent
 
 // finishOpenMove ends the older of the shard's two open replica sets, if it has two.
 func (o *Operator) finishOpenMove(ctx context.Context, name entry.ShardName) error {
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		cluster, shard, err := fetchShardState(ctx, o.Client, name)
 		if err != nil {
 			return "", err

@@ -31,8 +31,8 @@ type Operator struct {
 	OnMove func(Move)
 }
 
-// waitUntil polls check, which describes what is still missing, until it returns "" or an error.
-func (o *Operator) waitUntil(ctx context.Context, check func() (string, error)) error {
+// WaitUntil polls check, which describes what is still missing, until it returns "" or an error.
+func (o *Operator) WaitUntil(ctx context.Context, check func() (string, error)) error {
 	lastMissing := "the first check"
 	for {
 		missing, err := check()
@@ -53,7 +53,7 @@ func (o *Operator) waitUntil(ctx context.Context, check func() (string, error)) 
 // shard has no leader. A leadership transfer must not pass for a lost majority.
 func (o *Operator) fetchStateAfterElections(ctx context.Context, isSelected func(*registry.State, registry.ShardDefinition) bool) (result *clusterState, _ error) {
 	deadline := time.Now().Add(electionTimeout)
-	err := o.waitUntil(ctx, func() (_ string, err error) {
+	err := o.WaitUntil(ctx, func() (_ string, err error) {
 		if result, err = fetchCountryState(ctx, o.Client, o.Country); err != nil || time.Now().After(deadline) {
 			return "", err
 		}

@@ -21,7 +21,7 @@ const (
 // waitForUnlistedSeeds repeats checkUnlistedSeeds while the nodes may still copy a seed's longer registry.
 func (o *Operator) waitForUnlistedSeeds(ctx context.Context, options RecoveryOptions) error {
 	deadline := time.Now().Add(announcementTimeout)
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		err := o.checkUnlistedSeeds(ctx, options)
 		if entry.GetCode(err) == entry.CodeNotReady && time.Now().Before(deadline) {
 			return "the nodes to copy the longer registry of a seed", nil

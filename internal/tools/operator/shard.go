@@ -56,7 +56,7 @@ func (o *Operator) CreateShard(ctx context.Context, options ShardOptions) (Shard
 		return ShardStatus{}, err
 	}
 	var status ShardStatus
-	err = o.waitUntil(ctx, func() (_ string, err error) {
+	err = o.WaitUntil(ctx, func() (_ string, err error) {
 		if status, err = GetShardStatus(ctx, o.Client, options.Name); !status.IsFullyReplicated() {
 			return fmt.Sprintf("every replica of %s to vote", options.Name), err
 		}
@@ -132,7 +132,7 @@ func (o *Operator) waitForFinalBackfill(ctx context.Context, state *registry.Sta
 	if state.GetFeatureLevel() < entry.FeatureLevelProvedFacts {
 		return nil
 	}
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		status, err := GetShardStatus(ctx, o.Client, entry.ShardName(o.Country))
 		var position uint64
 		for _, replica := range status.Replicas {
@@ -188,7 +188,7 @@ func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) err
 		return err
 	}
 	isFounded, isSplit := false, false
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		// The port must have a majority before the split. An answer shows that, but only after the port's founding.
 		if !isFounded {
 			var err error
@@ -262,7 +262,7 @@ func (o *Operator) hasSplit(ctx context.Context, port entry.ShardName) bool {
 
 // waitForFounder returns once one of members can tell a new shard from one that it has lost, or none answers.
 func (o *Operator) waitForFounder(ctx context.Context, cluster *clusterState, members []entry.Node) error {
-	return o.waitUntil(ctx, func() (missing string, _ error) {
+	return o.WaitUntil(ctx, func() (missing string, _ error) {
 		for _, node := range members {
 			if report := cluster.reports[node.Number]; report.GetIsAwaitingRegistry() {
 				missing = fmt.Sprintf("node %s to reach a majority of the registry", node.Name)
@@ -285,7 +285,7 @@ func (o *Operator) waitUntilMembersReachPeers(ctx context.Context, state *regist
 	shards := []entry.ShardName{state.GetName(), countryShard}
 	for _, node := range members {
 		index := slices.IndexFunc(shards, func(shard entry.ShardName) bool { return containsNode(state.ListReplicaNodes(shard), node) })
-		err := o.waitUntil(ctx, func() (string, error) {
+		err := o.WaitUntil(ctx, func() (string, error) {
 			if index < 0 || o.isHeadConfirmed(ctx, node, shards[index]) {
 				return "", nil
 			}

@@ -31,7 +31,7 @@ func (o *Operator) TakeOverStore(ctx context.Context, shard entry.ShardName) (ep
 // StoreRegistry returns once each object store that the cluster owns holds the registry intact, without which it restores
 // nothing. It does nothing for a key that may only erase, since the registry has no erasable content.
 func (o *Operator) StoreRegistry(ctx context.Context) error {
-	return o.waitUntil(ctx, func() (string, error) {
+	return o.WaitUntil(ctx, func() (string, error) {
 		state, err := getRegistry(ctx, o.Client, o.Country)
 		if err != nil {
 			return "", err

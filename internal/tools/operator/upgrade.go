@@ -37,6 +37,8 @@ type UpgradeStatus struct {
 	Country            string             `json:"country"`
 	FeatureLevel       entry.FeatureLevel `json:"feature_level"`
 	LatestFeatureLevel entry.FeatureLevel `json:"latest_feature_level"`
+	// NeedsMigration is true until `chainlog upgrade migrate` has finished, unless the country needs none.
+	NeedsMigration bool `json:"needs_migration"`
 	// PendingFixes start at LatestFeatureLevel or below, and are not in force at FeatureLevel.
 	PendingFixes    []string         `json:"pending_fixes"`
 	Nodes           []NodeVersion    `json:"nodes"`
@@ -76,6 +78,7 @@ func (o *Operator) GetUpgradeStatus(ctx context.Context) (UpgradeStatus, error) 
 
 func (s *clusterState) getUpgradeStatus() UpgradeStatus {
 	status := UpgradeStatus{Country: s.registry.GetCountry(), FeatureLevel: s.registry.GetFeatureLevel(), LatestFeatureLevel: entry.LatestFeatureLevel, PendingFixes: []string{}}
+	status.NeedsMigration = s.registry.NeedsMigration()
 	for level := status.FeatureLevel; level < entry.LatestFeatureLevel; level++ {
 		status.PendingFixes = append(status.PendingFixes, fixesByLevel[level+1]...)
 	}
@@ -107,29 +110,34 @@ func getMaxFeatureLevel(report *api.GetStatusResponse) entry.FeatureLevel {
 	return max(entry.FeatureLevel(report.MaxFeatureLevel), entry.FeatureLevelInitial)
 }
 
-// checkNodeSupport fails unless every node has reported support for LatestFeatureLevel. The node that admits the change
+// checkNodeSupport fails unless every node has reported support for level. The node that admits the change
 // checks that too, but one of an earlier release does not.
-func (s UpgradeStatus) checkNodeSupport() error {
+func (s UpgradeStatus) checkNodeSupport(level entry.FeatureLevel) error {
 	for _, node := range s.Nodes {
 		if !node.IsReachable {
-			return newUnsafeChangeError("node %s does not answer, so it may not support feature level %d; start it, or replace or remove it", node.Name, s.LatestFeatureLevel)
+			return newUnsafeChangeError("node %s does not answer, so it may not support feature level %d; start it, or replace or remove it", node.Name, level)
 		}
-		if err := transport.CheckNodeLevel(node.Name, node.MaxFeatureLevel, s.LatestFeatureLevel); err != nil {
+		if err := transport.CheckNodeLevel(node.Name, node.MaxFeatureLevel, level); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// FinalizeUpgrade raises the country to entry.LatestFeatureLevel once all replicas have scanned their records,
-// and waits until each node that answers has applied that, and the backfill of its shards.
+// FinalizeUpgrade is RaiseFeatureLevel to entry.LatestFeatureLevel.
 func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
+	return o.RaiseFeatureLevel(ctx, entry.LatestFeatureLevel)
+}
+
+// RaiseFeatureLevel raises the country to level, unless it has that or a higher one, once all replicas have scanned their
+// records. It waits until each node that answers has applied the level, and the backfill of its shards.
+func (o *Operator) RaiseFeatureLevel(ctx context.Context, level entry.FeatureLevel) (UpgradeStatus, error) {
 	var status UpgradeStatus
-	err := o.waitUntil(ctx, func() (_ string, err error) {
-		if status, err = o.GetUpgradeStatus(ctx); err != nil || status.FeatureLevel >= entry.LatestFeatureLevel {
+	err := o.WaitUntil(ctx, func() (_ string, err error) {
+		if status, err = o.GetUpgradeStatus(ctx); err != nil || status.FeatureLevel >= level {
 			return "", err
 		}
-		if err := cmp.Or(status.checkNodeSupport(), status.checkWitnessSupport()); err != nil {
+		if err := cmp.Or(status.checkNodeSupport(level), status.checkWitnessSupport(level)); err != nil {
 			return "", err
 		}
 		for _, node := range status.Nodes {
@@ -139,14 +147,14 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 		}
 		return "", nil
 	})
-	if err == nil && status.FeatureLevel < entry.LatestFeatureLevel {
-		_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
+	if err == nil && status.FeatureLevel < level {
+		_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: level})
 	}
 	// The change is invalid only if a concurrent command has made it.
 	if err != nil && entry.GetCode(err) != entry.CodeInvalidConfiguration {
 		return status, err
 	}
-	err = o.waitUntil(ctx, func() (string, error) {
+	err = o.WaitUntil(ctx, func() (string, error) {
 		cluster, err := fetchCountryState(ctx, o.Client, o.Country)
 		if err != nil {
 			return "", err
@@ -155,7 +163,7 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 		status = cluster.getUpgradeStatus()
 		status.Witnesses = witnesses
 		for _, report := range cluster.reports {
-			if report.MaxFeatureLevel >= uint32(entry.LatestFeatureLevel) && report.FeatureLevel < uint32(entry.LatestFeatureLevel) {
+			if report.MaxFeatureLevel >= uint32(level) && report.FeatureLevel < uint32(level) {
 				return "node " + report.NodeName + " to apply the feature level", nil
 			}
 			for _, shard := range report.GetShards() {

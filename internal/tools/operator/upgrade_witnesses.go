@@ -37,12 +37,12 @@ func fetchWitnessVersions(ctx context.Context, witnesses []entry.Witness) []Node
 	return versions
 }
 
-// checkWitnessSupport fails if a witness has reported a level below LatestFeatureLevel. One that does not answer blocks nothing.
-func (s UpgradeStatus) checkWitnessSupport() error {
+// checkWitnessSupport fails if a witness has reported support only below level. One that does not answer blocks nothing.
+func (s UpgradeStatus) checkWitnessSupport(level entry.FeatureLevel) error {
 	for _, listed := range s.Witnesses {
-		if listed.IsReachable && listed.MaxFeatureLevel < s.LatestFeatureLevel {
+		if listed.IsReachable && listed.MaxFeatureLevel < level {
 			return newUnsafeChangeError("witness %s supports feature level %d, expected %d, so it would stop cosigning; have its country upgrade that node, or remove it with 'chainlog witness remove'",
-				listed.Name, listed.MaxFeatureLevel, s.LatestFeatureLevel)
+				listed.Name, listed.MaxFeatureLevel, level)
 		}
 	}
 	return nil

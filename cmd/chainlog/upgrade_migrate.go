@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ridgeway-exchange/chainlog/internal/tools/migration"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
+)
+
+func newMigrateCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "migrate COUNTRY",
+		Short: "Convert a country of an earlier release for this release's nodes",
+		Long: `Raises the country to feature level 4, and converts the keys and grants of each shard that has data of level 1.
+Run it while the nodes have release 8709d7a4, or after this release's nodes have opened stopped data or a backup.
+Every node must answer. Writers keep running, and a repeat continues an interrupted run.
+
+It replaces each flattened copy, which is a grant that an operator once copied from below a broker. Unless the holder
+has accepted an equal grant, the operator adopts the holder: revoking the broker then no longer ends that grant.
+A copy that a revocation has missed gets no replacement.`,
+		Example: "  chainlog upgrade migrate nl",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
+			migrator := migration.Migrator{Operator: countryOperator, OnShard: func(result migration.ShardResult) { printMigratedShard(app, result) }}
+			err := migrator.Migrate(ctx)
+			if err == nil {
+				app.printText("%s is migrated.", countryOperator.Country)
+			}
+			return err
+		}),
+	}
+}
+
+func printMigratedShard(app *application, result migration.ShardResult) {
+	app.printJSON(result)
+	for _, ended := range result.Grants {
+		switch {
+		case ended.IsAdopted:
+			app.printText("%s: adopted %q with key %s; grant %d replaces the flattened copy %d", result.Shard, ended.Subject, ended.PublicKey, ended.Replacement, ended.Position)
+		case ended.Replacement != 0:
+			app.printText("%s: ended grant %d of %q with key %s, which continues under grant %d", result.Shard, ended.Position, ended.Subject, ended.PublicKey, ended.Replacement)
+		default:
+			app.printText("%s: ended grant %d of %q with key %s, without a replacement", result.Shard, ended.Position, ended.Subject, ended.PublicKey)
+		}
+	}
+	if result.MarkerPosition != 0 {
+		app.printText("%s: migrated at position %d", result.Shard, result.MarkerPosition)
+	}
+	_ = app.flushOutput() // The flush at the end reports the error.
+}
