@@ -7,23 +7,57 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
 )
 
 // GrantCache holds the subjects and issuers of one shard's grants. The zero value is empty, and it
 // is safe for concurrent use.
-type GrantCache struct{ paths sync.Map }
+type GrantCache struct {
+	// grants maps a position to its *cachedGrant.
+	grants   sync.Map
+	holdRule holdRuleCache
+}
 
-// DescribeRecord gives a single record the Subject and Issuers that a Consumer sets, even if its grant has ended.
+// cachedGrant is what the entries of a grant and its issuers say.
+type cachedGrant struct {
+	// path is the grant followed by its issuers.
+	path []entry.Issuer
+	// hasHoldPermission does not reflect a hold_rule entry.
+	hasHoldPermission bool
+	// originPosition is that of an inherited grant in the country's shard, or 0.
+	originPosition uint64
+}
+
+var cachedRootGrant = &cachedGrant{path: []entry.Issuer{{Grant: entry.RootGrant, Subject: entry.RootSubject}}, hasHoldPermission: true}
+
+// DescribeRecord gives a single record the Subject, Issuers and LacksHoldPermission that a Consumer sets, even if its grant has ended.
 func (g *GrantCache) DescribeRecord(ctx context.Context, c *Client, shard entry.ShardName, record *Record) error {
 	if err := g.loadGrants(ctx, c, shard, []uint64{record.Entry.Grant}); err != nil {
 		return err
 	}
 	// As in a verdict, the root keys have nil issuers, which Reduce can tell from empty ones.
-	path := g.findPath(record.Entry.Grant)
+	path := g.findGrant(record.Entry.Grant).path
 	if record.Subject = path[0].Subject; len(path) > 1 {
 		record.Issuers = path[1:]
 	}
-	return nil
+	return g.setHoldPermission(ctx, c, shard, record)
+}
+
+// setHoldPermission sets only record.LacksHoldPermission. It fetches nothing for an entry without a plain release.
+func (g *GrantCache) setHoldPermission(ctx context.Context, c *Client, shard entry.ShardName, record *Record) error {
+	if !authority.HasPlainRelease(record.Entry.Events) {
+		return nil
+	}
+	if err := g.loadGrants(ctx, c, shard, []uint64{record.Entry.Grant}); err != nil {
+		return err
+	}
+	grant := g.findGrant(record.Entry.Grant)
+	if grant.hasHoldPermission {
+		return nil
+	}
+	start, err := g.holdRule.getStart(ctx, c, shard, record.Position)
+	record.LacksHoldPermission = err == nil && start.position != 0 && start.position < record.Position && !start.namesGrant(grant)
+	return err
 }
 
 // DescribeRecords yields records after DescribeRecord for those with events. It fetches the grants of
@@ -63,21 +97,21 @@ func (g *GrantCache) DescribeRecords(ctx context.Context, c *Client, shard entry
 	}
 }
 
-// findPath returns grant followed by its issuers, or nil if it is not loaded.
-func (g *GrantCache) findPath(grant uint64) []entry.Issuer {
-	if grant == entry.RootGrant {
-		return []entry.Issuer{{Grant: grant, Subject: entry.RootSubject}}
+// findGrant returns the grant at position, or nil if it is not loaded.
+func (g *GrantCache) findGrant(position uint64) *cachedGrant {
+	if position == entry.RootGrant {
+		return cachedRootGrant
 	}
-	cached, _ := g.paths.Load(grant)
-	path, _ := cached.([]entry.Issuer)
-	return path
+	cached, _ := g.grants.Load(position)
+	grant, _ := cached.(*cachedGrant)
+	return grant
 }
 
 // loadGrants fetches the proved entries of grants and their issuers, together for each level of delegation.
 func (g *GrantCache) loadGrants(ctx context.Context, c *Client, shard entry.ShardName, grants []uint64) error {
 	var missing []uint64
 	for _, grant := range grants {
-		if g.findPath(grant) == nil {
+		if g.findGrant(grant) == nil {
 			missing = append(missing, grant)
 		}
 	}
@@ -89,20 +123,25 @@ func (g *GrantCache) loadGrants(ctx context.Context, c *Client, shard entry.Shar
 	if err != nil {
 		return err
 	}
-	subjects, issuers := make([]string, len(records)), make([]uint64, len(records))
+	loaded, issuers := make([]cachedGrant, len(records)), make([]uint64, len(records))
 	for i, record := range records {
 		issuance := record.Entry.GetAuthorityEntry()
 		created := issuance.GetCreatedGrant()
 		if created == nil || issuance.Grant >= record.Position {
 			return entry.Errorf(entry.CodeChainMismatch, "position %d is named as a grant, but it holds a %s entry under grant %d", record.Position, issuance.Kind, issuance.Grant)
 		}
-		subjects[i], issuers[i] = created.Subject, issuance.Grant
+		loaded[i].path, issuers[i] = []entry.Issuer{{Grant: record.Position, Subject: created.Subject}}, issuance.Grant
+		loaded[i].hasHoldPermission = created.Permissions.Contains(entry.PermissionHold)
+		if inherit := record.Entry.Inherit; inherit != nil {
+			loaded[i].originPosition = inherit.Record.Position
+		}
 	}
 	if err := g.loadGrants(ctx, c, shard, issuers); err != nil {
 		return err
 	}
 	for i, record := range records {
-		g.paths.Store(record.Position, append([]entry.Issuer{{Grant: record.Position, Subject: subjects[i]}}, g.findPath(issuers[i])...))
+		loaded[i].path = append(loaded[i].path, g.findGrant(issuers[i]).path...)
+		g.grants.Store(record.Position, &loaded[i])
 	}
 	return nil
 }

@@ -174,6 +174,7 @@ type rowRequest struct {
 // readRows applies the records of requests up to position.
 func (h *holdHistories) readRows(ctx context.Context, shard entry.ShardName, requests []rowRequest, position uint64) error {
 	var mutex sync.Mutex
+	var grants GrantCache
 	searches, searchCtx := errgroup.WithContext(ctx)
 	searches.SetLimit(maxSearchRequests)
 	isRequested := map[entry.KeyHash]bool{}
@@ -189,6 +190,9 @@ func (h *holdHistories) readRows(ctx context.Context, shard entry.ShardName, req
 		}
 		searches.Go(func() error {
 			for record, err := range h.reader.FindRecords(searchCtx, shard, Query{keyHashes: slices.Collect(maps.Keys(isListed)), From: afterPosition + 1, To: position}) {
+				if err == nil {
+					err = grants.setHoldPermission(searchCtx, h.reader, shard, &record)
+				}
 				if err != nil {
 					return err
 				}
@@ -231,6 +235,7 @@ func applyHoldRecord(record *Record, startPosition uint64, findRow func(entry.Ke
 		if row := findRow(record.Entry.Events[index].KeyHash); row != nil && record.Position > row.position {
 			event := newRuleEvent(&record.Entry.Events[index])
 			event.Position, event.Index, event.Timestamp = record.Position, index, time.UnixMicro(record.Timestamp).UTC()
+			event.LacksHoldPermission = record.LacksHoldPermission
 			row.AddEvent(event)
 			if _, change := rules.ParseHoldType(event.Type); event.IsErased && change == 0 && record.Position > startPosition {
 				if row.unreadCounts == nil {

@@ -65,7 +65,7 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 			return hold, true, err
 		}
 		content := &event.Entry.Events[event.Index]
-		name, change := rules.ParseHoldType(content.Type)
+		name, change := holdtype.ParseEffect(content.Type, event.LacksHoldPermission)
 		if isOverflow[entry.Target{KeyHash: content.KeyHash, Position: event.Position, Index: event.Index}] {
 			name = rules.OverflowHoldName
 		}
@@ -92,8 +92,12 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 // findOverflowEvents returns the events of keyHash up to bound.To that count for rules.OverflowHoldName. That depends on all its earlier holds.
 func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, keyHash entry.KeyHash, bound Query) (map[entry.Target]bool, error) {
 	var openNames []string
+	grants := GrantCache{holdRule: holdRuleCache{allowsIncomplete: bound.AllowIncomplete}}
 	isOverflow, getName := map[entry.Target]bool{}, func(name string) string { return name }
 	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{keyHash}, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
+		if err == nil {
+			err = grants.setHoldPermission(ctx, c, shard, &record)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +105,7 @@ func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, 
 			openNames = nil
 		}
 		for index, event := range record.Entry.Events {
-			if name, change := holdtype.ParseType(event.Type); event.KeyHash == keyHash {
+			if name, change := holdtype.ParseEffect(event.Type, record.LacksHoldPermission); event.KeyHash == keyHash {
 				if openNames, name = holdtype.ApplyChange(openNames, name, change, getName, getName); name == rules.OverflowHoldName {
 					isOverflow[entry.Target{KeyHash: keyHash, Position: record.Position, Index: index}] = true
 				}
@@ -119,7 +123,7 @@ func (c *Client) listReleasedCutoffs(ctx context.Context, bounds map[entry.Shard
 			if err != nil {
 				return nil, err
 			}
-			if name, change := rules.ParseHoldType(event.Entry.Events[event.Index].Type); name == hold.Name && change == rules.HoldReleased {
+			if name, change := holdtype.ParseEffect(event.Entry.Events[event.Index].Type, event.LacksHoldPermission); name == hold.Name && change == rules.HoldReleased {
 				released = append(released, cutoff)
 				break
 			}

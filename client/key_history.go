@@ -73,7 +73,7 @@ func (c *Client) readKeyEvents(ctx context.Context, shard entry.ShardName, query
 			yield(HistoryEvent{}, err)
 			return
 		}
-		var grants GrantCache
+		grants := GrantCache{holdRule: holdRuleCache{allowsIncomplete: query.AllowIncomplete}}
 		keyHash := entry.HashKey(shardID, query.Key)
 		for record, err := range grants.DescribeRecords(ctx, c, shard, c.FindRecords(ctx, shard, query)) {
 			if err != nil {

@@ -286,7 +286,7 @@ func (s *sender) switchSession(grant HeldGrant, next *session) {
 		s.pipeline.startSession(next)
 		s.pipeline.pool, s.heldStream = s.getTarget().getStreamPool(grant.Position), next.stream
 	}
-	s.pipeline.session.preferredGrants = s.state.listPreferredGrants(grant, s.options.Grant, s.endedGrants)
+	s.pipeline.session.candidates = s.state.listCandidates(s.options.Grant, s.endedGrants)
 	if !grant.IsUnaccepted {
 		s.previousGrant = grant.Position
 	}

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/authority"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
@@ -34,6 +35,8 @@ type HeldGrant struct {
 	issuerKey []byte
 	// isExpiring reports that the grant was within renewalMargin of its expiry when it was fetched.
 	isExpiring bool
+	// isDeniedHolds reports that the shard has the hold rule, and that the grant lacks its permission.
+	isDeniedHolds bool
 }
 
 // renewalMargin is how long before a grant's expiry a renewal takes over. Replicas whose clocks disagree on an expiry take no entry under the grant.
@@ -94,8 +97,8 @@ type session struct {
 	stream        uint8
 	id            uint32
 	firstSequence uint64
-	// preferredGrants are the key's grants that come before grant.
-	preferredGrants []HeldGrant
+	// candidates are the key's grants from which grant was selected.
+	candidates []HeldGrant
 }
 
 // streamCounters maps a grantKey to the *atomic.Uint32 that selects the stream of this process's next session.
@@ -135,10 +138,29 @@ func (s *session) addHeader(content entry.Entry, sequence uint64) entry.Entry {
 // allows reports whether pending can be signed in this session, which may be nil.
 func (s *session) allows(pending *pendingEntry) bool { return s.allowsContent(&pending.content) }
 
-// allowsContent reports whether the session's grant is the first that allows content.
+// allowsContent reports whether the session's grant is the one that findAllowingGrant selects for content.
 func (s *session) allowsContent(content *entry.Entry) bool {
-	return s != nil && !s.grant.isRenewalDue() && s.grant.checkContent(content) == nil &&
-		!slices.ContainsFunc(s.preferredGrants, func(grant HeldGrant) bool { return grant.checkContent(content) == nil })
+	if s == nil || s.grant.isRenewalDue() || s.grant.checkContent(content) != nil {
+		return false
+	}
+	if len(s.candidates) <= 1 {
+		return true
+	}
+	selected := findAllowingGrant(s.candidates, content)
+	return selected == nil || selected.Position == s.grant.Position
+}
+
+// findAllowingGrant returns the first of candidates that allows content, or nil. For a plain release, it prefers a grant under which that lifts the hold.
+func findAllowingGrant(candidates []HeldGrant, content *entry.Entry) (first *HeldGrant) {
+	for index := range candidates {
+		if grant := &candidates[index]; grant.checkContent(content) == nil {
+			if !grant.isDeniedHolds || !authority.HasPlainRelease(content.Events) {
+				return grant
+			}
+			first = cmp.Or(first, grant)
+		}
+	}
+	return first
 }
 
 var requiredPermissions = map[entry.Kind]entry.Permissions{
@@ -170,6 +192,12 @@ func (g *HeldGrant) checkContent(content *entry.Entry) *entry.Error {
 		if eventType := content.Events[i].Type; !g.AllowsType(eventType) {
 			return entry.Errorf(entry.CodeTypeNotAllowed, "event type %q matches none of the prefixes %q of grant %d", eventType, g.TypePrefixes, g.Position)
 		}
+	}
+	if content.Kind == entry.KindHoldRule && g.Position != entry.RootGrant {
+		return entry.Errorf(entry.CodePermissionDenied, "the root keys must sign the hold rule, not grant %d; use --prepare", g.Position)
+	}
+	if g.isDeniedHolds && len(content.Events) > 0 {
+		return authority.CheckHoldTypes(g.Position, content.Events)
 	}
 	if content.Kind == entry.KindSplit && g.Parent != entry.RootGrant {
 		return entry.Errorf(entry.CodePermissionDenied, "a split needs a grant from the root keys, and grant %d is from grant %d", g.Position, g.Parent)
@@ -232,23 +260,17 @@ func (s *writerState) listCandidates(onlyGrant uint64, ended endedGrants) (candi
 	return append(candidates, expiring...)
 }
 
-// listPreferredGrants returns the candidates before grant, which selectGrant has returned.
-func (s *writerState) listPreferredGrants(grant HeldGrant, onlyGrant uint64, ended endedGrants) []HeldGrant {
-	candidates := s.listCandidates(onlyGrant, ended)
-	return candidates[:slices.IndexFunc(candidates, func(other HeldGrant) bool { return other.Position == grant.Position })]
-}
-
-// selectGrant returns the first candidate that allows content. A renewed grant therefore takes over
+// selectGrant returns the result of findAllowingGrant. A renewed grant therefore takes over
 // shortly before its predecessor expires.
 func (s *writerState) selectGrant(content *entry.Entry, onlyGrant uint64, ended endedGrants) (HeldGrant, *entry.Error) {
+	usable := s.listCandidates(onlyGrant, ended)
+	if selected := findAllowingGrant(usable, content); selected != nil {
+		return *selected, nil
+	}
 	var refusal *entry.Error
-	for _, grant := range s.listCandidates(onlyGrant, ended) {
-		err := grant.checkContent(content)
-		if err == nil {
-			return grant, nil
-		}
+	for _, grant := range usable {
 		if refusal == nil || refusal.Code == entry.CodePermissionDenied {
-			refusal = err
+			refusal = grant.checkContent(content)
 		}
 	}
 	refusal = cmp.Or(s.checkAcceptanceKnown(content), refusal, ended.latestVerdict, s.endedGrant, entry.Errorf(entry.CodeUnknownGrant,
@@ -333,6 +355,7 @@ func (s *writerState) addPage(response *api.GetWriterStateResponse, isFirst bool
 		})
 		added := &s.grants[len(s.grants)-1]
 		added.isExpiring = added.isRenewalDue()
+		added.isDeniedHolds = response.GetHasHoldRule() && !added.Permissions.Contains(entry.PermissionHold)
 	}
 }
 

@@ -199,7 +199,7 @@ func (u *upload) signBatch(ctx context.Context, batch []queuedEntry) (signed []q
 			return nil, refusal
 		}
 		u.session = newSession(u.state.shardID, grant)
-		u.nextSequence, u.session.preferredGrants = u.session.firstSequence, u.state.listPreferredGrants(grant, 0, u.endedGrants)
+		u.nextSequence, u.session.candidates = u.session.firstSequence, u.state.listCandidates(0, u.endedGrants)
 	}
 	var entries []outgoingEntry
 	for _, queued := range batch {

@@ -71,7 +71,7 @@ func (g *Grant) CheckWithin(limit *Grant) *Error {
 
 func (g *Grant) appendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(buffer, g.PublicKey[:]...), g.Subject)
-	buffer = codec.AppendList(append(buffer, byte(g.Permissions)), g.TypePrefixes, codec.AppendBytes)
+	buffer = codec.AppendList(g.Permissions.appendEncoding(buffer), g.TypePrefixes, codec.AppendBytes)
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(g.ExpiresAt)), g.Depth)
 }
 
@@ -79,7 +79,7 @@ func readGrant(reader *codec.Reader) Grant {
 	return Grant{
 		PublicKey:    readPublicKey(reader),
 		Subject:      reader.ReadString(),
-		Permissions:  Permissions(reader.ReadUint8()),
+		Permissions:  readPermissions(reader),
 		TypePrefixes: codec.ReadList(reader, MaxTypePrefixes, (*codec.Reader).ReadString),
 		ExpiresAt:    reader.ReadInt64(),
 		Depth:        reader.ReadUint8(),
@@ -88,8 +88,8 @@ func readGrant(reader *codec.Reader) Grant {
 
 func (g *Grant) validate() error {
 	switch {
-	case g.Permissions == 0 || !AllPermissions.Contains(g.Permissions):
-		return newMalformedError("permissions %#x are not a non-empty subset of %s", uint8(g.Permissions), AllPermissions)
+	case g.Permissions == 0 || !KnownPermissions.Contains(g.Permissions):
+		return newMalformedError("permissions %#x are not a non-empty subset of %s", uint16(g.Permissions), KnownPermissions)
 	case g.ExpiresAt < 0:
 		return newMalformedError("expiry %d is negative", g.ExpiresAt)
 	case g.Depth > MaxDepth:
@@ -161,6 +161,9 @@ type Genesis struct {
 	// ProvesFacts excludes unsigned changes of authority. A port with a Predecessor then opens only with the facts of the
 	// state that it inherits, and any other shard starts as after its final backfill. It needs FeatureLevelProvedFacts.
 	ProvesFacts bool
+	// HasHoldRule starts the shard with the rule of a HoldRule, which lets Creator have PermissionHold. A port with a Predecessor
+	// has that shard's rule instead. It needs FeatureLevelCustodyControls.
+	HasHoldRule bool
 }
 
 // BuildGenesis returns the encoded genesis entry signed by creator, and the shard's ID. It sets
@@ -189,6 +192,9 @@ func (g *Genesis) listEncodedChanges() []Change {
 	if g.Predecessor != (Hash{}) {
 		changes = []Change{setPredecessor{g.Predecessor}}
 	}
+	if g.HasHoldRule {
+		changes = append(slices.Clip(changes), startHoldRule{})
+	}
 	if g.ProvesFacts {
 		changes = append(slices.Clip(changes), proveFacts{})
 	}
@@ -201,11 +207,8 @@ func readGenesis(reader *codec.Reader) *Genesis {
 	genesis.Roots = readRoots(reader)
 	genesis.Creator = readGrant(reader)
 	genesis.Changes = readChanges(reader)
-	if last := len(genesis.Changes) - 1; last >= 0 {
-		if _, genesis.ProvesFacts = genesis.Changes[last].(proveFacts); genesis.ProvesFacts {
-			genesis.Changes = append([]Change(nil), genesis.Changes[:last]...)
-		}
-	}
+	genesis.Changes, genesis.ProvesFacts = cutLastChange[proveFacts](genesis.Changes)
+	genesis.Changes, genesis.HasHoldRule = cutLastChange[startHoldRule](genesis.Changes)
 	if len(genesis.Changes) == 1 {
 		if change, _ := genesis.Changes[0].(setPredecessor); change.shardID != (Hash{}) {
 			genesis.Predecessor, genesis.Changes = change.shardID, nil
@@ -214,7 +217,20 @@ func readGenesis(reader *codec.Reader) *Genesis {
 	return genesis
 }
 
+// cutLastChange returns changes without the last one, if that has the type Flag.
+func cutLastChange[Flag Change](changes []Change) (_ []Change, found bool) {
+	if last := len(changes) - 1; last >= 0 {
+		if _, found = changes[last].(Flag); found {
+			return append([]Change(nil), changes[:last]...), true
+		}
+	}
+	return changes, false
+}
+
 func (g *Genesis) validate() error {
+	if g.Creator.Permissions.Contains(PermissionHold) && !g.HasHoldRule {
+		return newMalformedError("the creator of %.80q has the permission hold, but the genesis lacks the hold rule", g.Name)
+	}
 	if g.Predecessor != (Hash{}) && !g.Name.IsPort() {
 		return newMalformedError("genesis of %.80q has a predecessor but is not a port", g.Name)
 	}

@@ -182,6 +182,8 @@ func readChange(reader *codec.Reader) Change {
 		return change
 	case changeFenceReplicaSets:
 		return FenceReplicaSets{Shard: ShardName(reader.ReadString()), ObservedPosition: reader.ReadUvarint()}
+	case changeStartHoldRule:
+		return startHoldRule{}
 	case changeSetFeatureLevel:
 		return SetFeatureLevel{Level: FeatureLevel(reader.ReadUint8())}
 	case changePlanSplit:

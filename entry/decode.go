@@ -95,6 +95,8 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 	case KindTrackKeys:
 	case KindBackfill:
 		e.Backfill = readBackfill(&reader)
+	case KindHoldRule:
+		e.HoldRule = readHoldRule(&reader)
 	case KindRotate:
 		e.Rotate = readRotate(&reader)
 	case KindTombstone:

@@ -62,6 +62,7 @@ var kindNames = [...]string{
 	KindRevokeKey: "revoke_key", KindReinstate: "reinstate", KindTrackKeys: "track_keys",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
 	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch", KindBackfill: "backfill",
+	KindHoldRule: "hold_rule",
 }
 
 // String returns the kind's name. The zero Kind, that of an undecodable entry, is "malformed".
@@ -119,6 +120,7 @@ type Entry struct {
 	RevokeKey  *RevokeKey
 	Reinstate  *Reinstate
 	Backfill   *Backfill
+	HoldRule   *HoldRule
 
 	// Signatures are in ascending order of key: none on a derived kind, one or more under
 	// RootGrant, and otherwise exactly one.
@@ -198,6 +200,8 @@ func (e *Entry) getFields() fields {
 		return e.Reinstate
 	case e.Kind == KindBackfill && e.Backfill != nil:
 		return e.Backfill
+	case e.Kind == KindHoldRule && e.HoldRule != nil:
+		return e.HoldRule
 	case e.Kind == KindTrackKeys:
 		return emptyFields{}
 	}

@@ -14,7 +14,7 @@ const (
 	FeatureLevelPrunedCreator
 	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
 	FeatureLevelProvedFacts
-	// FeatureLevelCustodyControls adds what journal/decisions/feature-level-5.md allocates.
+	// FeatureLevelCustodyControls adds the hold rule and PermissionHold.
 	FeatureLevelCustodyControls
 
 	// LatestFeatureLevel is the highest level that this program supports.
@@ -32,7 +32,10 @@ func (SetFeatureLevel) validate() error { return nil }
 
 // GetFeatureLevel returns the lowest level at which nodes admit the kind.
 func (k Kind) GetFeatureLevel() FeatureLevel {
-	if k > KindConfigure {
+	switch {
+	case k >= KindHoldRule:
+		return FeatureLevelCustodyControls
+	case k > KindConfigure:
 		return FeatureLevelRecordedFacts
 	}
 	return FeatureLevelInitial
@@ -40,6 +43,9 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 
 // GetFeatureLevel returns the lowest level at which nodes admit the entry.
 func (e *Entry) GetFeatureLevel() FeatureLevel {
+	if e.usesHoldRule() {
+		return FeatureLevelCustodyControls
+	}
 	if e.Kind == KindInherit && e.Inherit.Record != nil && e.Inherit.Record.HasPrunedCreator() || e.IsUnsequencedSplit() {
 		return FeatureLevelPrunedCreator
 	}
@@ -64,6 +70,8 @@ func getChangeLevel(change Change) FeatureLevel {
 		}
 	}
 	switch {
+	case genesis.HasHoldRule:
+		return FeatureLevelCustodyControls
 	case genesis.ProvesFacts:
 		return FeatureLevelProvedFacts
 	case genesis.Predecessor != Hash{} || change.appendEncoding(nil)[0] > changeSetFeatureLevel:

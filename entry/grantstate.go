@@ -26,7 +26,7 @@ type GrantState struct {
 	Position uint64 `json:"position"`
 	// Parent is the position of the issuing grant, or RootGrant.
 	Parent uint64 `json:"parent"`
-	// Grant has the current key. For the root keys it has every permission and no key.
+	// Grant has the current key. For the root keys it has every permission of the shard and no key.
 	Grant
 	// Roots is set only for the root keys.
 	Roots Roots `json:"roots,omitzero"`
@@ -34,6 +34,8 @@ type GrantState struct {
 	RevokedAt uint64 `json:"revoked_at,omitempty"`
 	// Rotations are the positions of the entries that replaced the key, in ascending order.
 	Rotations []uint64 `json:"rotations,omitempty"`
+	// HoldRulePosition is that of the entry that started the hold rule, or 0. It is set only for the root keys.
+	HoldRulePosition uint64 `json:"hold_rule_position,omitempty"`
 }
 
 // NewRootState returns the state of root keys that have never been rotated.
@@ -72,7 +74,10 @@ func (s *GrantState) AppendEncoding(buffer []byte) []byte {
 		buffer = s.appendEncoding(binary.AppendUvarint(buffer, s.Parent))
 		buffer = binary.AppendUvarint(buffer, s.RevokedAt)
 	}
-	return codec.AppendList(buffer, s.Rotations, binary.AppendUvarint)
+	if buffer = codec.AppendList(buffer, s.Rotations, binary.AppendUvarint); s.HoldRulePosition != 0 {
+		buffer = binary.AppendUvarint(buffer, s.HoldRulePosition)
+	}
+	return buffer
 }
 
 // DecodeGrantState decodes the result of GrantState.AppendEncoding.
@@ -88,6 +93,11 @@ func DecodeGrantState(data []byte) (GrantState, error) {
 		err = state.validate()
 	}
 	state.Rotations = codec.ReadList(&reader, codec.NoLimit, (*codec.Reader).ReadUvarint)
+	if state.Position == RootGrant && reader.GetError() == nil && reader.HasMore() {
+		if state.StartHoldRule(reader.ReadUvarint()); state.HoldRulePosition == 0 {
+			reader.Fail("the hold rule's position is 0")
+		}
+	}
 	if readErr := reader.Finish(); readErr != nil {
 		err = readErr
 	}

@@ -18,6 +18,7 @@ const (
 	inheritFact
 	inheritEnd
 	inheritState
+	inheritEndWithHoldRule
 )
 
 // Inherit is one step of a port's import of the authority in its country's shard, the predecessor.
@@ -54,7 +55,7 @@ type IncludedRecord struct {
 	InclusionPath     []Hash `json:"inclusion_path"`
 }
 
-// InheritedRecord repeats the predecessor's genesis, or one of its grants or rotations, in the port.
+// InheritedRecord repeats the predecessor's genesis, its hold rule, or one of its grants or rotations, in the port.
 // The position of the inherit entry identifies the resulting grant or rotation there.
 type InheritedRecord struct {
 	// ShardID is that of the predecessor, for which Record is signed.
@@ -84,10 +85,12 @@ type InheritEnd struct {
 	SplitPosition uint64 `json:"split_position"`
 	// EpochNumber is that of the predecessor's imported state. A verdict checks it only in an import with that State.
 	EpochNumber uint64 `json:"epoch_number"`
+	// HoldRuleIndex is the Index of the inherited hold_rule entry, or 0. It saves a reader a scan of the import.
+	HoldRuleIndex uint64 `json:"hold_rule_index,omitempty"`
 }
 
-// GetAuthorityEntry returns the genesis, grant or rotation that an inherit entry repeats, with the port's
-// positions in Grant and Rotate.Grant, and with its original signatures. For any other entry it returns e.
+// GetAuthorityEntry returns the entry that an inherit entry repeats, with the port's positions in Grant and
+// Rotate.Grant, and with its original signatures and HoldRule. For any other entry it returns e.
 func (e *Entry) GetAuthorityEntry() *Entry {
 	if e.Inherit == nil || e.Inherit.Record == nil {
 		return e
@@ -121,7 +124,12 @@ func (i *Inherit) appendEncoding(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, i.Record.RevokedAt)
 		return binary.AppendUvarint(binary.AppendUvarint(buffer, i.Record.SignerGrant), i.Record.TargetGrant)
 	case i.End != nil:
-		return binary.AppendUvarint(binary.AppendUvarint(append(buffer, inheritEnd), i.End.SplitPosition), i.End.EpochNumber)
+		if i.End.HoldRuleIndex == 0 {
+			buffer = append(buffer, inheritEnd)
+		} else {
+			buffer = binary.AppendUvarint(append(buffer, inheritEndWithHoldRule), i.End.HoldRuleIndex)
+		}
+		return binary.AppendUvarint(binary.AppendUvarint(buffer, i.End.SplitPosition), i.End.EpochNumber)
 	case len(i.State) != 0:
 		return codec.AppendBytes(append(buffer, inheritState), i.State)
 	}
@@ -144,6 +152,11 @@ func readInherit(reader *codec.Reader) *Inherit {
 		inherit.State = bytes.Clone(reader.ReadBytes())
 	case inheritEnd:
 		inherit.End = &InheritEnd{SplitPosition: reader.ReadUvarint(), EpochNumber: reader.ReadUvarint()}
+	case inheritEndWithHoldRule:
+		inherit.End = &InheritEnd{HoldRuleIndex: reader.ReadUvarint(), SplitPosition: reader.ReadUvarint(), EpochNumber: reader.ReadUvarint()}
+		if inherit.End.HoldRuleIndex == 0 {
+			reader.Fail("the index of the inherited hold rule is 0")
+		}
 	default:
 		reader.Fail("unknown part %d of an inherit entry", part)
 	}
@@ -167,7 +180,7 @@ func (i *Inherit) validate() error {
 			validateCount("inclusion path hash", len(i.Start.Split.InclusionPath), 0, maxPathLength),
 			validateCount("inclusion path hash", len(i.Start.Checkpoint.InclusionPath), 0, maxPathLength))
 	case i.Record != nil && !isAuthorityEntry(i.Record.Data):
-		return newMalformedError("inherited record at position %d is not a well-formed genesis, grant or rotation", i.Record.Position)
+		return newMalformedError("inherited record at position %d is not a well-formed genesis, grant, rotation or hold rule", i.Record.Position)
 	}
 	return nil
 }
@@ -178,7 +191,7 @@ func isAuthorityEntry(data []byte) bool {
 		return false
 	}
 	decoded, err := Decode(data)
-	return err == nil && (decoded.GetCreatedGrant() != nil || decoded.Rotate != nil)
+	return err == nil && (decoded.GetCreatedGrant() != nil || decoded.Rotate != nil || decoded.HoldRule != nil)
 }
 
 func appendPositionedRecord(buffer []byte, record Record) []byte {

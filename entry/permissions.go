@@ -1,12 +1,15 @@
 package entry
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
+
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
 )
 
 // Permissions is a set of the actions that a grant allows. Its text form is a comma-separated list.
-type Permissions uint8
+type Permissions uint16
 
 // The permissions.
 const (
@@ -16,11 +19,15 @@ const (
 	PermissionErase                             // append tombstones
 	PermissionAttest                            // attest snapshots
 	PermissionConfigure                         // change the registry and operate the shard
+	PermissionHold                              // place and release customs holds, among the types that the grant may append
 
+	// AllPermissions are those that every shard has. PermissionHold exists only under the hold rule, and must be named.
 	AllPermissions = PermissionConfigure<<1 - 1
+	// KnownPermissions are all that a grant can name.
+	KnownPermissions = AllPermissions | PermissionHold
 )
 
-var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure"}
+var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure", "hold"}
 
 // ParsePermissions parses a comma-separated list such as "append,read".
 func ParsePermissions(text string) (Permissions, error) {
@@ -28,7 +35,7 @@ func ParsePermissions(text string) (Permissions, error) {
 	for name := range strings.SplitSeq(text, ",") {
 		bit := slices.Index(permissionNames, strings.TrimSpace(name))
 		if bit < 0 {
-			return 0, Errorf(CodeInvalidArgument, "permission %.80q is not one of %s", name, AllPermissions)
+			return 0, Errorf(CodeInvalidArgument, "permission %.80q is not one of %s", name, KnownPermissions)
 		}
 		permissions |= 1 << bit
 	}
@@ -59,4 +66,24 @@ func (p Permissions) MarshalText() ([]byte, error) { return []byte(p.String()), 
 func (p *Permissions) UnmarshalText(text []byte) (err error) {
 	*p, err = ParsePermissions(string(text))
 	return err
+}
+
+// appendEncoding appends one byte for a subset of AllPermissions. Any other set is a zero byte and a varint.
+func (p Permissions) appendEncoding(buffer []byte) []byte {
+	if AllPermissions.Contains(p) {
+		return append(buffer, byte(p))
+	}
+	return binary.AppendUvarint(append(buffer, 0), uint64(p))
+}
+
+func readPermissions(reader *codec.Reader) Permissions {
+	bits := uint64(reader.ReadUint8())
+	isExtended := bits == 0
+	if isExtended {
+		bits = reader.ReadUvarint()
+	}
+	if bits > uint64(KnownPermissions) || isExtended != (bits > uint64(AllPermissions)) {
+		reader.Fail("permissions %#x are empty, unknown or not in their canonical encoding", bits)
+	}
+	return Permissions(bits)
 }

@@ -1,6 +1,8 @@
 package verifier
 
 import (
+	"cmp"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/authority"
 )
@@ -43,8 +45,10 @@ func (v *Verifier) CheckAuthority(prepared *Prepared, timestamp int64) *entry.Er
 	}
 	if e.Kind == entry.KindConfigure {
 		for _, change := range e.Configure.Changes {
-			if _, isCreation := change.(entry.CreateShard); isCreation && grant.Parent != entry.RootGrant {
-				return CheckShardCreator(grant.Position, grant.Parent)
+			if creation, isCreation := change.(entry.CreateShard); isCreation {
+				if err := cmp.Or(CheckShardCreator(grant.Position, grant.Parent), v.checkKeepsHoldRule(creation)); err != nil {
+					return err
+				}
 			}
 		}
 		if v.registry != nil {
@@ -65,6 +69,14 @@ func CheckShardCreator(position, parent uint64) *entry.Error {
 		return nil
 	}
 	return entry.Errorf(entry.CodePermissionDenied, "grant %d cannot create a shard, where its issuer, grant %d, could not revoke it; use a key whose grant is from the root keys", position, parent)
+}
+
+// checkKeepsHoldRule fails if the registry has the hold rule, and the genesis of creation lacks it.
+func (v *Verifier) checkKeepsHoldRule(creation entry.CreateShard) *entry.Error {
+	if decoded, err := entry.Decode(creation.Genesis); err == nil && decoded.Genesis != nil && v.HasHoldRule() && !decoded.Genesis.HasHoldRule {
+		return entry.Errorf(entry.CodeInvalidConfiguration, "the genesis of %s lacks the hold rule of %s; run 'chainlog shard create %[1]s' again", decoded.Genesis.Name, v.name)
+	}
+	return nil
 }
 
 func (v *Verifier) checkRegistrySize(prepared *Prepared) *entry.Error {

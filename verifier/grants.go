@@ -77,13 +77,16 @@ func (v *Verifier) HasPermission(key entry.PublicKey, permission entry.Permissio
 
 // ListAuthorityPositions returns, in ascending order, the positions of the records that
 // TraceAuthority needs for an entry at entryPosition under the grant at grantPosition: the genesis,
-// the grant and its ancestors, and their earlier rotations. It returns nil for an unknown grant.
+// the grant and its ancestors, their earlier rotations, and an earlier hold rule. It returns nil for an unknown grant.
 func (v *Verifier) ListAuthorityPositions(grantPosition, entryPosition uint64) []uint64 {
 	var positions []uint64
 	for _, grant := range v.authority.ListPath(grantPosition) {
 		positions = append(positions, max(grant.Position, entry.GenesisPosition))
 		earlierCount, _ := slices.BinarySearch(grant.Rotations, entryPosition)
 		positions = append(positions, grant.Rotations[:earlierCount]...)
+		if grant.HoldRulePosition != 0 && grant.HoldRulePosition < entryPosition {
+			positions = append(positions, grant.HoldRulePosition)
+		}
 	}
 	slices.Sort(positions)
 	return slices.Compact(positions)
@@ -123,6 +126,9 @@ func replayAuthority(shardID entry.Hash, authorityRecords []entry.Record, record
 	}
 	return tracer.Verifier, nil
 }
+
+// HasHoldRule reports whether only a grant with entry.PermissionHold places or releases a customs hold.
+func (v *Verifier) HasHoldRule() bool { return v.authority.GetHoldRulePosition() != 0 }
 
 // GetCreatorGrant returns the position of the grant of the shard's creator: 1, or in a port that has inherited its
 // grants, that of the country's grant 1.

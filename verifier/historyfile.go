@@ -25,7 +25,7 @@ type HistoryFile struct {
 	Keys []KeyHistory `json:"keys"`
 	// Records are at the result of ListPositions, with the stubs that RedactRecords gives them.
 	Records []ProvedRecord `json:"records"`
-	// AuthorityRecords are the genesis, and the grants and rotations that authorize Records, in
+	// AuthorityRecords are the genesis, and the grants, rotations and hold rule that authorize Records, in
 	// ascending order of position.
 	AuthorityRecords []ProvedRecord `json:"authority_records"`
 	// Predecessor is set for a port whose earlier events are in its country's shard.

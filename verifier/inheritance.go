@@ -36,12 +36,22 @@ type partialImport struct {
 	facts              [][]byte
 	state              []byte
 	hasRecordAfterFact bool
+	// holdRuleIndex is that of the inherited hold_rule entry, or 0.
+	holdRuleIndex uint64
+}
+
+func isHoldRule(data []byte) bool {
+	header, err := entry.DecodeHeader(data)
+	return err == nil && header.Kind == entry.KindHoldRule
 }
 
 // addEntry follows the effects of an accepted inherit entry that does not end the import.
 func (p *partialImport) addEntry(inherit *entry.Inherit, record entry.Record) {
 	p.records, p.state = append(p.records, record), append(p.state, inherit.State...)
 	p.hasRecordAfterFact = p.hasRecordAfterFact || inherit.Record != nil && len(p.facts) > 0
+	if inherit.Record != nil && isHoldRule(inherit.Record.Data) {
+		p.holdRuleIndex = inherit.Index
+	}
 	if len(inherit.Fact) != 0 {
 		p.facts = append(p.facts, inherit.Fact)
 	}
@@ -132,6 +142,9 @@ func (v *Verifier) judgeImportStart(inherit *entry.Inherit) (apply func(), err *
 func (v *Verifier) judgeImportEnd(end *entry.InheritEnd, position uint64) (apply func(), err *entry.Error) {
 	if end.SplitPosition != v.inheritance.SplitPosition {
 		return nil, newInheritanceError("import ends with split position %d, expected %d", end.SplitPosition, v.inheritance.SplitPosition)
+	}
+	if end.HoldRuleIndex != v.partialImport.holdRuleIndex {
+		return nil, newInheritanceError("import ends with hold rule index %d, expected %d", end.HoldRuleIndex, v.partialImport.holdRuleIndex)
 	}
 	if v.needsFactProof() {
 		if err := v.partialImport.checkFacts(v.partialImport.state, end.EpochNumber); err != nil {

@@ -20,7 +20,7 @@ type InheritanceSource struct {
 	ProvesFacts bool
 }
 
-// ListInheritedPositions returns, in ascending order, the positions of the genesis, grants and rotations
+// ListInheritedPositions returns, in ascending order, the positions of the genesis, grants, rotations and hold rule
 // that define the grants of an encoded state.
 func ListInheritedPositions(state []byte) ([]uint64, error) {
 	predecessor, err := Restore(state)
@@ -34,6 +34,9 @@ func (v *Verifier) listInheritedPositions() []uint64 {
 	var positions []uint64
 	for _, grant := range v.authority.ListGrants() {
 		positions = append(append(positions, max(grant.Position, entry.GenesisPosition)), grant.Rotations...)
+	}
+	if v.HasHoldRule() {
+		positions = append(positions, v.authority.GetHoldRulePosition())
 	}
 	slices.Sort(positions)
 	return slices.Compact(positions)
@@ -74,7 +77,11 @@ func BuildInheritance(source InheritanceSource) ([][]byte, error) {
 func (s *InheritanceSource) listParts(predecessor *Verifier) []entry.Inherit {
 	start := &entry.InheritStart{Head: string(s.Head.Encode()), Split: entry.IncludedRecord(s.Split), Checkpoint: entry.IncludedRecord(s.Checkpoint)}
 	parts := []entry.Inherit{{Start: start}}
+	end := &entry.InheritEnd{SplitPosition: s.Split.Position, EpochNumber: predecessor.GetEpochNumber()}
 	for _, record := range s.Records {
+		if isHoldRule(record.Data) {
+			end.HoldRuleIndex = uint64(len(parts))
+		}
 		inherited := &entry.InheritedRecord{ShardID: predecessor.shardID, Record: record}
 		if grant := predecessor.authority.GetGrant(record.Position); grant != nil {
 			inherited.RevokedAt = grant.RevokedAt
@@ -91,5 +98,5 @@ func (s *InheritanceSource) listParts(predecessor *Verifier) []entry.Inherit {
 			parts = append(parts, entry.Inherit{State: part})
 		}
 	}
-	return append(parts, entry.Inherit{End: &entry.InheritEnd{SplitPosition: s.Split.Position, EpochNumber: predecessor.GetEpochNumber()}})
+	return append(parts, entry.Inherit{End: end})
 }

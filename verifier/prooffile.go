@@ -243,13 +243,18 @@ func (p *EntryProof) verifyLiveness(shardID entry.Hash, head proof.Head, path []
 	if checkpoint == nil {
 		return newProofError("entry at position %d is not a checkpoint", p.Checkpoint.Position)
 	}
-	for i, grant := range p.Grants {
+	hasLaterHoldRule := false
+	for i, grant := range slices.Backward(p.Grants) {
 		if proof.CheckLeafInclusion(grant.InclusionPath, grant.LeafIndex+1, proof.HashLeaf(grant.State), checkpoint.GrantCount, checkpoint.GrantsRoot) != nil {
 			return newProofError("state of grant %d is not in the checkpoint at position %d", path[i].Position, p.Checkpoint.Position)
 		}
 		recorded, err := entry.DecodeGrantState(grant.State)
 		if err != nil {
 			return err
+		}
+		// The root keys are last in the path. Before their hold rule, no grant had its permission.
+		if hasLaterHoldRule = hasLaterHoldRule || recorded.HoldRulePosition >= position; hasLaterHoldRule {
+			recorded.HoldRulePosition, recorded.Permissions = 0, recorded.Permissions&^entry.PermissionHold
 		}
 		if err := checkRecordedGrant(recorded, path[i], position); err != nil {
 			return err

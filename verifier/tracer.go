@@ -40,7 +40,7 @@ func (t *authorityTracer) authorizeRecord(prepared *Prepared, record entry.Recor
 	return grant, nil
 }
 
-// applyRecord applies an authorized grant or rotation, or an inherited record.
+// applyRecord applies an authorized grant, rotation or hold rule, or an inherited record.
 func (t *authorityTracer) applyRecord(prepared *Prepared, record entry.Record) error {
 	if inherit := prepared.Entry.Inherit; inherit != nil && inherit.Record != nil && prepared.Err == nil {
 		return t.applyInheritedRecord(&prepared.Entry, record.Position)
@@ -50,8 +50,8 @@ func (t *authorityTracer) applyRecord(prepared *Prepared, record entry.Record) e
 	if err != nil {
 		return err
 	}
-	if kind := prepared.Entry.Kind; kind != entry.KindGrant && kind != entry.KindRotate {
-		return newProofError("authority record at position %d is neither a grant nor a rotation", record.Position)
+	if kind := prepared.Entry.Kind; kind != entry.KindGrant && kind != entry.KindRotate && kind != entry.KindHoldRule {
+		return newProofError("authority record at position %d is not a grant, rotation or hold rule", record.Position)
 	}
 	t.authority.Apply(grant, &prepared.Entry, record.Position)
 	t.lastPosition = record.Position

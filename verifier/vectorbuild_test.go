@@ -2,6 +2,7 @@ package verifier_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
@@ -121,7 +122,7 @@ func buildMalformedVectors(log *logtest.Log) []malformedVector {
 		{"type of 129 bytes", signEvent(strings.Repeat("t", 129), "key")},
 		{"type with a surrogate", signEvent("\xed\xa0\x80", "key")},
 		{"no permissions", log.Admin.Sign(newGrantEntry(entry.Grant{}))},
-		{"unknown permission", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 65}))},
+		{"unknown permission", signPermissionByte(log, 65)},
 		{"negative expiry", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1, ExpiresAt: -1}))},
 		{"depth 33", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1, Depth: 33}))},
 		{"empty type prefix", log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1, TypePrefixes: []string{""}}))},
@@ -215,4 +216,15 @@ func buildSignatureVectors() []signatureVector {
 		vectors = append(vectors, signatureVector{description, key, message, append(encodedR[:], make([]byte, 32)...), true, false})
 	}
 	return vectors
+}
+
+// signPermissionByte returns the administrator's entry of a grant whose permissions are encoded as the one byte value.
+func signPermissionByte(log *logtest.Log, value byte) []byte {
+	const signatureBytes, bytesAfterPermissions = 64, 1 + 8 + 1
+	data := log.Admin.Sign(newGrantEntry(entry.Grant{Permissions: 1}))
+	unsigned := data[:len(data)-1-len(entry.PublicKey{})-signatureBytes]
+	unsigned[len(unsigned)-bytesAfterPermissions-1] = value
+	digest := sha256.Sum256(slices.Concat([]byte("CL1D"), log.ID[:], unsigned))
+	signature := log.Country.AdminSigner.Sign(digest[:])
+	return append(data[:len(data)-signatureBytes], signature[:]...)
 }

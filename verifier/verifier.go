@@ -55,6 +55,9 @@ type Verdict struct {
 	Subject string
 	// Issuers are the ancestors of the authorizing grant.
 	Issuers []entry.Issuer
+	// LacksHoldPermission reports that the entry has an event of type release or released, and that the hold rule is in force
+	// and the grant lacks entry.PermissionHold. Such an event lifts no hold.
+	LacksHoldPermission bool
 	// Err is the reason for a rejection, or nil.
 	Err *entry.Error
 	// State is, for an accepted checkpoint, the encoded verifier state before it.
@@ -205,6 +208,7 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 		v.authority.PruneGrants(v.timestamp)
 	default:
 		verdict.Subject, verdict.Issuers = judged.grant.Subject, judged.grant.Issuers
+		verdict.LacksHoldPermission = v.authority.LacksHoldPermission(judged.grant, e.Events)
 		v.authority.Apply(judged.grant, e, verdict.Position)
 		if v.pendingSince == 0 && (len(e.Events) > 0 || e.Kind == entry.KindTombstone) {
 			v.pendingSince = max(v.timestamp, 1)

@@ -88,6 +88,9 @@ type Event struct {
 	IsErased bool
 	// FollowsRetention reports that the row has outlasted its retention by Timestamp. See Definition.IsPinned.
 	FollowsRetention bool
+	// LacksHoldPermission reports that Type is release or released, that the shard has the hold rule, and that the grant
+	// lacks entry.PermissionHold. Such an event lifts no customs hold.
+	LacksHoldPermission bool
 }
 
 // Index is a secondary index or an aggregate over one shard's rows. It is rebuilt

@@ -177,7 +177,7 @@ func copyKeyEvents(record *client.Record, keyHash entry.KeyHash) (_ client.Recor
 	}
 	return client.Record{
 		Record: entry.Record{Position: record.Position, Timestamp: record.Timestamp}, Subject: record.Subject, Issuers: record.Issuers,
-		Entry: &entry.Entry{Kind: entry.KindEvents, Grant: record.Entry.Grant, Events: events},
+		Entry: &entry.Entry{Kind: entry.KindEvents, Grant: record.Entry.Grant, Events: events}, LacksHoldPermission: record.LacksHoldPermission,
 	}, sizeBytes + (len(events)+1)*tailEventOverheadBytes
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -50,7 +51,8 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 		b.event = Event{
 			Type: source.Type, Position: record.Position, Index: index, Timestamp: time.UnixMicro(record.Timestamp).UTC(),
 			Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers, IsErased: !hasBody,
-			FollowsRetention: b.definition.isPastDeadline(row, record.Timestamp),
+			FollowsRetention:    b.definition.isPastDeadline(row, record.Timestamp),
+			LacksHoldPermission: record.LacksHoldPermission && holdtype.IsPlainRelease(source.Type),
 		}
 		if hasBody {
 			row.Key, b.event.Key, b.event.Payload = source.Key, source.Key, source.Payload

@@ -57,7 +57,8 @@ type demo struct {
 	cluster *devcluster.Cluster
 	err     error
 
-	scannerKeyFile string
+	scannerKeyFile   string
+	inspectorKeyFile string
 	// receipts are those of the shipment's events.
 	receipts   []demoLine
 	killedNode *devcluster.Process

@@ -54,6 +54,8 @@ func (d *demo) showMainJob() string {
 	d.scannerKeyFile = filepath.Join(d.cluster.Directory, "scanner.key")
 	publicKey := d.run("key", "generate", d.scannerKeyFile).PublicKey
 	grant := d.run("grant", demoShard, "--public-key", publicKey, "--subject", "Gate 7", "--allow", "append", "--types", "gate_", "--expires", "30d")
+	d.inspectorKeyFile = filepath.Join(d.cluster.Directory, "inspector.key")
+	d.run("grant", demoShard, "--public-key", d.run("key", "generate", d.inspectorKeyFile).PublicKey, "--subject", "Inspector", "--allow", "append,hold")
 	receipt := d.appendToShipment("gate_in", fmt.Sprintf(`{"holder":"Maas Terminal","driver":%q}`, demoDriverName), "--key-file", d.scannerKeyFile)
 	row := d.run("get", demoShard, demoKey, "--min-position", fmt.Sprint(receipt.Position))
 	d.require(row.Found && row.State.Holder == "Maas Terminal", "the view answered %+v", row)
@@ -69,7 +71,7 @@ func (d *demo) showFailover() string {
 		return ""
 	}
 	d.killedNode.Kill()
-	receipt, first := d.appendToShipment("customs_hold", `{"reason":"inspection"}`), d.receipts[0]
+	receipt, first := d.appendToShipment("customs_hold", `{"reason":"inspection"}`, "--key-file", d.inspectorKeyFile), d.receipts[0]
 	record := d.run("read", demoShard, "--to", fmt.Sprint(first.Position))
 	d.require(record.ChainHash == first.ChainHash, "position %d has chain hash %s, expected %s", first.Position, record.ChainHash, first.ChainHash)
 	return fmt.Sprintf("Killed %s. customs_hold: saved at position %d. Position %d still has chain hash %.16s.",
@@ -93,7 +95,7 @@ func (d *demo) showLostMajority() string {
 }
 
 func (d *demo) showOneOrder() string {
-	last := d.appendToShipment("customs_release", "{}")
+	last := d.appendToShipment("customs_release", "{}", "--key-file", d.inspectorKeyFile)
 	position := fmt.Sprint(last.Position)
 	nodes, views := d.cluster.ListNodes("nl"), d.cluster.ListViews("nl")
 	for _, node := range nodes {

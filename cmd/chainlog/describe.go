@@ -19,7 +19,13 @@ func describeEntry(content *entry.Entry) string {
 		if genesis.Predecessor != (entry.Hash{}) {
 			return fmt.Sprintf("genesis of %s, which inherits the root keys and grants of shard %s", genesis.Name, genesis.Name.GetCountry())
 		}
-		return fmt.Sprintf("genesis of %s, with %s, and a grant to %s", genesis.Name, describeRoots(genesis.Roots), describeGrant(&genesis.Creator))
+		description := fmt.Sprintf("genesis of %s, with %s, and a grant to %s", genesis.Name, describeRoots(genesis.Roots), describeGrant(&genesis.Creator))
+		if genesis.HasHoldRule {
+			description += "; it starts the hold rule"
+		}
+		return description
+	case entry.KindHoldRule:
+		return fmt.Sprintf("start the hold rule, and give the permission hold to grants %v", content.HoldRule.Grants)
 	case entry.KindGrant:
 		return "grant to " + describeGrant(content.NewGrant)
 	case entry.KindRevoke:

@@ -65,6 +65,7 @@ shards can be run again. For a duration, a grant that expires up to 1% of it ear
 give the values that a line omits.`,
 		Example: `  chainlog grant 'nl/*' --public-key $KEY --subject "Maas Brokers" --allow append,read,grant --expires 365d
   chainlog grant nl/rtm --from-file scanners.jsonl --allow append --types gate_,loaded --key-file broker.key
+  chainlog grant 'nl/*' --public-key $KEY --subject inspector --allow append,read,hold
   chainlog grant nl/_registry --public-key $KEY --subject operator --allow configure --prepare grant.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -96,7 +97,7 @@ give the values that a line omits.`,
 	flags := command.Flags()
 	flags.StringVar(&spec.PublicKey, "public-key", "", "the holder's public `KEY`, in hex")
 	flags.StringVar(&spec.Subject, "subject", "", "the holder's `NAME`, which views and auditors see")
-	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.AllPermissions.String())
+	flags.StringSliceVar((*[]string)(&spec.Allow), "allow", nil, "`PERMISSIONS`: "+entry.KnownPermissions.String())
 	flags.StringSliceVar((*[]string)(&spec.Types), "types", nil, "allow appending only event types with these `PREFIXES`; read applies to every type")
 	flags.StringVar(&spec.Expires, "expires", "", "expiry `TIME`: a duration such as 30d or 12h, a date, or an RFC 3339 time")
 	flags.IntVar(&spec.Depth, "depth", -1, "number `N` of further delegation levels (default 1 with the grant permission, else 0)")
@@ -179,6 +180,9 @@ func (spec grantSpec) parse(now time.Time) (grant client.GrantRequest, err error
 	}
 	if grant.Permissions, err = entry.ParsePermissions(strings.Join(spec.Allow, ",")); err != nil {
 		return grant, err
+	}
+	if grant.Permissions.Contains(entry.PermissionHold) && !grant.Permissions.Contains(entry.PermissionAppend) {
+		return grant, newUsageError("holds are events, so the permission hold needs append too; use --allow append,%s", grant.Permissions)
 	}
 	if grant.ExpiresAt, grant.ExpiryTolerance, err = parseExpiry(spec.Expires, now); err != nil {
 		return grant, err

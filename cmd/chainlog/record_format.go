@@ -132,7 +132,12 @@ func getEntryDetails(content *entry.Entry) any {
 		if content.Genesis.ProvesFacts {
 			details["proves_facts"] = true
 		}
+		if content.Genesis.HasHoldRule {
+			details["has_hold_rule"] = true
+		}
 		return details
+	case entry.KindHoldRule:
+		return content.HoldRule
 	case entry.KindSplit:
 		return content.Split
 	case entry.KindInherit:

@@ -179,7 +179,20 @@ func (app *application) printStatuses(statuses []operator.ShardStatus) int {
 			app.printFeatureLevel(*status.Upgrade, maxClientsInStatus)
 		}
 	}
+	app.printShardsWithoutHoldRule(statuses)
 	return len(problems)
+}
+
+func (app *application) printShardsWithoutHoldRule(statuses []operator.ShardStatus) {
+	var names []string
+	for _, status := range statuses {
+		if status.LacksHoldRule {
+			names = append(names, string(status.Shard))
+		}
+	}
+	if len(names) > 0 {
+		app.printText("\nWithout the hold rule, so that any grant with append can release a hold: %s\n  What to do: run 'chainlog hold enforce'", strings.Join(names, ", "))
+	}
 }
 
 func (app *application) printOverload(status operator.ShardStatus) {

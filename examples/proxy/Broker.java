@@ -39,13 +39,13 @@ public class Broker {
     String row = readFirstLine(buildRequest(directory, "get?shard=nl/rtm&key=MSKU9070323&min_position=" + position));
     System.out.println(row);
 
-    if (row.contains("\"customs_hold\":true")) throw new IllegalStateException("MSKU9070323 has an open hold; no release was sent");
+    if (row.contains("\"customs_hold\":true")) throw new IllegalStateException("MSKU9070323 has an open hold; no gate_out was sent");
 
     // If another event has followed the row, such as a hold, this gets status 412 and is not saved.
-    String release = """
-        {"key": "MSKU9070323", "type": "customs_release", "if_last_position": %s}"""
+    String gateOut = """
+        {"key": "MSKU9070323", "type": "gate_out", "if_last_position": %s}"""
         .formatted(row.replaceFirst(".*?\"if_last_position\":(\\d+).*", "$1"));
-    System.out.println(readFirstLine(buildRequest(directory, "append?shard=nl/rtm").POST(HttpRequest.BodyPublishers.ofString(release))));
+    System.out.println(readFirstLine(buildRequest(directory, "append?shard=nl/rtm").POST(HttpRequest.BodyPublishers.ofString(gateOut))));
 
     // A real subscriber reads every line, and reconnects with after=POSITION:CHAIN_HASH of the last.
     System.out.println(readFirstLine(buildRequest(directory, "subscribe?shard=nl/rtm&from=" + position)));

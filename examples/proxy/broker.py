@@ -30,11 +30,11 @@ with call_proxy("get", shard="nl/rtm", key=event["key"], min_position=receipt["p
 print(json.dumps(row))
 
 if row["state"]["customs_hold"]:
-    sys.exit(f"{event['key']} has an open hold; no release was sent")
+    sys.exit(f"{event['key']} has an open hold; no gate_out was sent")
 
 # If another event has followed the row, such as a hold, this gets status 412 and is not saved.
-release = {"key": event["key"], "type": "customs_release", "if_last_position": row["if_last_position"]}
-with call_proxy("append", json.dumps(release).encode(), shard="nl/rtm") as response:
+gate_out = {"key": event["key"], "type": "gate_out", "if_last_position": row["if_last_position"]}
+with call_proxy("append", json.dumps(gate_out).encode(), shard="nl/rtm") as response:
     print(json.dumps(json.load(response)))
 
 # A real subscriber stores each position and chain hash, and reconnects with after=POSITION:CHAIN_HASH.

@@ -34,6 +34,9 @@ func NewImport(predecessor entry.Hash) *Import {
 // record's signatures.
 func (i *Import) PrepareRecord(e *entry.Entry, position uint64) (apply func(), err *entry.Error) {
 	record, translated := e.Inherit.Record, e.GetAuthorityEntry()
+	if translated.HoldRule != nil {
+		translated.HoldRule = i.translateHoldRule(translated.HoldRule)
+	}
 	signer, err := i.authorizeRecord(record, translated, position)
 	if err != nil {
 		return nil, entry.Errorf(entry.CodeInvalidInheritance, "inherited record of position %d is not valid: %v", record.Position, err.Message)
@@ -60,8 +63,8 @@ func (i *Import) authorizeRecord(record *entry.InheritedRecord, translated *entr
 		return nil, entry.Errorf(entry.CodeInvalidInheritance, "it follows that of position %d", i.lastPosition)
 	case record.SignerGrant != resolved.SignerGrant || record.TargetGrant != resolved.TargetGrant:
 		return nil, entry.Errorf(entry.CodeInvalidInheritance, "it names grants %d and %d, expected %d and %d", record.SignerGrant, record.TargetGrant, resolved.SignerGrant, resolved.TargetGrant)
-	case translated.Rotate != nil && record.RevokedAt != 0:
-		return nil, entry.Errorf(entry.CodeInvalidInheritance, "it is a rotation with revoked_at %d, expected 0", record.RevokedAt)
+	case translated.GetCreatedGrant() == nil && record.RevokedAt != 0:
+		return nil, entry.Errorf(entry.CodeInvalidInheritance, "it is a %s entry with revoked_at %d, expected 0", translated.Kind, record.RevokedAt)
 	case translated.Genesis != nil:
 		if record.Position != entry.GenesisPosition || entry.ComputeShardID(record.Data) != i.predecessor {
 			return nil, entry.Errorf(entry.CodeInvalidInheritance, "it is not the genesis of shard %s", i.predecessor)
@@ -109,7 +112,7 @@ func (i *Import) CheckComplete(checkpoint *entry.Checkpoint) *entry.Error {
 	for _, grant := range i.State.ordered {
 		original, rotations := grant.GrantState, grant.Rotations
 		if grant.Position == entry.RootGrant {
-			rotations = rotations[1:]
+			rotations, original.HoldRulePosition = rotations[1:], i.origins[grant.HoldRulePosition].position
 		}
 		origin := i.origins[grant.Position]
 		if origin == (recordOrigin{entry.GenesisPosition, entry.RevokedAtPruned}) {

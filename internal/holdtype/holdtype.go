@@ -40,6 +40,23 @@ func ParseType(eventType string) (name string, change Change) {
 	return "", 0
 }
 
+// IsPlainRelease reports whether eventType is a release that carriers and terminals also use, in other meanings.
+func IsPlainRelease(eventType string) bool { return eventType == "release" || eventType == "released" }
+
+// NeedsPermission reports whether the hold rule reserves eventType to the grants with the permission hold.
+func NeedsPermission(eventType string) bool {
+	_, change := ParseType(eventType)
+	return change != 0 && !IsPlainRelease(eventType)
+}
+
+// ParseEffect is ParseType for an accepted event. lacksPermission is the LacksHoldPermission of its entry's verdict.
+func ParseEffect(eventType string, lacksPermission bool) (name string, change Change) {
+	if lacksPermission {
+		return "", 0
+	}
+	return ParseType(eventType)
+}
+
 // ApplyChange returns a key's open holds, in the order in which they were opened, after a result of ParseType.
 // It also returns the name of the hold that is affected, which may be OverflowName. It modifies holds.
 func ApplyChange[Hold any](holds []Hold, name string, change Change, getName func(Hold) string, newHold func(name string) Hold) ([]Hold, string) {

@@ -21,6 +21,8 @@ type verdict struct {
 	subject  string
 	issuers  []entry.Issuer
 	rejected *entry.Error
+
+	lacksHoldPermission bool
 }
 
 // verdictKey identifies a verdict. A grant's position determines its issuers.
@@ -28,6 +30,8 @@ type verdictKey struct {
 	grant    uint64
 	subject  string
 	rejected *entry.Error
+
+	lacksHoldPermission bool
 }
 
 // recordBlock holds consecutive records.
@@ -89,13 +93,13 @@ func (b *recordBuffer) reserveBytes(size int) *recordBlock {
 }
 
 func (b *recordBuffer) getVerdictIndex(record *client.Record) int {
-	key := verdictKey{record.Entry.Grant, record.Subject, record.Rejected}
+	key := verdictKey{record.Entry.Grant, record.Subject, record.Rejected, record.LacksHoldPermission}
 	index, exists := b.verdictIndexes[key]
 	if !exists {
 		if b.verdictIndexes == nil {
 			b.verdictIndexes = map[verdictKey]int{}
 		}
-		index, b.verdicts = len(b.verdicts), append(b.verdicts, verdict{record.Subject, record.Issuers, record.Rejected})
+		index, b.verdicts = len(b.verdicts), append(b.verdicts, verdict{record.Subject, record.Issuers, record.Rejected, record.LacksHoldPermission})
 		b.verdictIndexes[key] = index
 	}
 	return index
@@ -140,6 +144,7 @@ func (d *recordDecoder) decodeBlock(block *recordBlock) []client.Record {
 		reader.ReadInto(record.ChainHash[:])
 		shared := &block.verdicts[reader.ReadUvarint()]
 		record.Subject, record.Issuers, record.Rejected, record.Data = shared.subject, shared.issuers, shared.rejected, reader.ReadBytes()
+		record.LacksHoldPermission = shared.lacksHoldPermission
 		if record.Rejected != nil {
 			*decoded = entry.Entry{}
 		} else if err := entry.DecodeInto(decoded, record.Data); err != nil {

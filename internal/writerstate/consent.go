@@ -112,9 +112,9 @@ func hasReplacedSubject(current *entry.Grant, used []*candidate) bool {
 	})
 }
 
-// allowCommonEntry reports whether first and second share an event type, or a permission other than append and read.
+// allowCommonEntry reports whether first and second share an event type, or a permission other than append, read and hold.
 func allowCommonEntry(first, second *entry.Grant) bool {
-	if common := first.Permissions & second.Permissions &^ entry.PermissionRead; common != entry.PermissionAppend {
+	if common := first.Permissions & second.Permissions &^ (entry.PermissionRead | entry.PermissionHold); common != entry.PermissionAppend {
 		return common != 0
 	}
 	return len(first.TypePrefixes) == 0 || slices.ContainsFunc(first.TypePrefixes, second.AllowsType) || slices.ContainsFunc(second.TypePrefixes, first.AllowsType)

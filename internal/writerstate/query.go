@@ -142,6 +142,7 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 		return nil, err
 	}
 	response := &api.GetWriterStateResponse{ShardId: q.shardID[:], Position: q.position, RootStreams: encodeStreams(q.ancestors[entry.RootGrant].Streams), IsAcceptanceIncomplete: isIncomplete}
+	response.HasHoldRule = q.ancestors[entry.RootGrant].HoldRulePosition != 0
 	pageBytes := 0
 	for i := range q.held {
 		grant := &q.held[i]

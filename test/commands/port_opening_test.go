@@ -92,7 +92,7 @@ func TestConditionOfPortCoversCountryShardThatTheKeyCannotRead(t *testing.T) {
 	_, err := device.ResolveCondition(ctx, "nl/ams", []byte("box"), 0)
 	testutil.RequireCode(t, err, entry.CodePermissionDenied)
 
-	cluster.MustRun("", "grant", "nl/ams", "--public-key", device.GetSigner().GetPublicKey().String(), "--subject", "device", "--allow", "append")
+	cluster.MustRun("", "grant", "nl/ams", "--public-key", device.GetSigner().GetPublicKey().String(), "--subject", "device", "--allow", "append,hold")
 	writer, release := device.NewWriter("nl/ams", client.WriterOptions{}), entry.NewEvent("customs_release", []byte("box"), nil)
 	defer writer.Close()
 	_, err = writer.AppendIf(ctx, 0, release)
@@ -178,7 +178,7 @@ func releaseDuringHold(t *testing.T, cluster *harness.Cluster, position uint64, 
 
 	// This is the request that a Writer sends after ResolveCondition.
 	signer := entry.GenerateSigner()
-	grant := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun("", "grant", "nl/ams", "--public-key", signer.GetPublicKey().String(), "--subject", "customs", "--allow", "append"))
+	grant := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun("", "grant", "nl/ams", "--public-key", signer.GetPublicKey().String(), "--subject", "customs", "--allow", "append,hold"))
 	release := entry.Entry{Kind: entry.KindEvents, Grant: grant.Position, Sequence: 1, Events: []entry.Event{entry.NewEvent("customs_release", []byte("box"), nil)}}
 	release.Sign(testutil.Must(cluster.Client.GetShardID(ctx, "nl/ams")), signer)
 	request := &api.AppendRequest{Shard: "nl/ams", ConditionalEntries: []*api.ConditionalEntry{{Entry: release.Encode(), IfLastPosition: &portPosition}}}

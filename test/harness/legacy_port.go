@@ -15,7 +15,7 @@ func (c *Cluster) CreatePortWithoutSplit(creator *client.Client, port entry.Shar
 	root, _ := state.GetGrant(entry.RootGrant)
 	genesis, _, err := entry.BuildGenesis(entry.Genesis{
 		Name: port, Roots: root.Roots, Creator: state.ListGrantsOf(signer.GetPublicKey())[0].Grant,
-		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts,
+		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts, HasHoldRule: state.HasHoldRule(),
 	}, signer)
 	testutil.RequireNoError(c.t, err)
 	registry, _ := state.GetRegistry().GetShard(registryName)

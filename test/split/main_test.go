@@ -67,7 +67,7 @@ func (f *fixture) planPort(nodes ...*devcluster.Process) (entry.CreateShard, ent
 	root, _ := registry.GetGrant(entry.RootGrant)
 	genesis, portID, err := entry.BuildGenesis(entry.Genesis{
 		Name: port, Roots: root.Roots, Creator: registry.ListGrantsOf(signer.GetPublicKey())[0].Grant, Predecessor: testutil.Must(f.Client.GetShardID(ctx, country)),
-		ProvesFacts: registry.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts,
+		ProvesFacts: registry.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts, HasHoldRule: registry.HasHoldRule(),
 	}, signer)
 	testutil.RequireNoError(f.t, err)
 	creation := entry.CreateShard{Genesis: genesis}

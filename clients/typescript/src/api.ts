@@ -58,6 +58,7 @@ export const responseSchemas = {
     nextGrant: uint64,
     unacceptedGrants: listOf(z.object({ position: uint64, subject: z.string(), parent: uint64 })),
     isAcceptanceIncomplete: z.boolean().default(false),
+    hasHoldRule: z.boolean().default(false),
   }),
   "ConditionService/ResolveCondition": z.object({
     ifLastPosition: uint64,

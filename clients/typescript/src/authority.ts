@@ -1,8 +1,10 @@
-import { type Decoder, encodeBytes, encodeInt64, encodeList, encodeUint8, KEY_SIZE } from "./encoding.js";
+import { type Decoder, encodeBytes, encodeInt64, encodeList, encodeUint8, encodeVarint, KEY_SIZE } from "./encoding.js";
 
 /** The permission bits of a grant. */
-export const Permission = { append: 1, read: 2, grant: 4, erase: 8, attest: 16, configure: 32 } as const;
+export const Permission = { append: 1, read: 2, grant: 4, erase: 8, attest: 16, configure: 32, hold: 64 } as const;
+/** The permissions that every shard has. Any other set has the long encoding. */
 const ALL_PERMISSIONS = 63;
+const KNOWN_PERMISSIONS = ALL_PERMISSIONS | Permission.hold;
 const MAX_DEPTH = 32;
 
 /** The keys of a grant, of which `threshold` must sign. Only grant 0 can have more than one. */
@@ -56,17 +58,29 @@ export function isSameKeySet(first: KeySet, second: KeySet): boolean {
   return encodeRoots(first).equals(encodeRoots(second));
 }
 
+function decodePermissions(decoder: Decoder): number {
+  const firstByte = decoder.readUint8();
+  const permissions = firstByte || Number(decoder.readVarint());
+  const isCanonical = (firstByte === 0) === permissions > ALL_PERMISSIONS;
+  decoder.ensure(isCanonical && permissions <= KNOWN_PERMISSIONS, `permissions ${permissions}`);
+  return permissions;
+}
+
+function encodePermissions(permissions: number): Buffer {
+  if (permissions <= ALL_PERMISSIONS) return encodeUint8(permissions);
+  return Buffer.concat([encodeUint8(0), encodeVarint(BigInt(permissions))]);
+}
+
 /** Decodes `grant_fields`. */
 export function decodeGrantFields(decoder: Decoder): GrantFields {
   const fields = {
     ...decodeSingleKey(decoder),
     subject: decoder.readText(1, 256),
-    permissions: decoder.readUint8(),
+    permissions: decodePermissions(decoder),
     typePrefixes: decoder.readList(() => decoder.readText(1, 128), 0, 64),
     expiresAt: decoder.readInt64(),
     depth: decoder.readUint8(),
   };
-  decoder.ensure(fields.permissions >= 1 && fields.permissions <= ALL_PERMISSIONS, `permissions ${fields.permissions}`);
   decoder.ensure(fields.expiresAt >= 0n, `negative expires_at ${fields.expiresAt}`);
   decoder.ensure(fields.depth <= MAX_DEPTH, `depth ${fields.depth}`);
   return fields;
@@ -77,7 +91,7 @@ export function encodeGrantFields(fields: GrantFields): Buffer {
   return Buffer.concat([
     ...fields.keys,
     encodeBytes(fields.subject),
-    encodeUint8(fields.permissions),
+    encodePermissions(fields.permissions),
     encodeList(fields.typePrefixes.map(encodeBytes)),
     encodeInt64(fields.expiresAt),
     encodeUint8(fields.depth),

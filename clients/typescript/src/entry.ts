@@ -5,12 +5,14 @@ import {
   type GrantFields,
   isAscending,
   type KeySet,
+  Permission,
 } from "./authority.js";
 import { type Backfill, decodeBackfill } from "./backfill.js";
 import { type Change, decodeChange } from "./changes.js";
 import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { decodeEpoch, type Epoch } from "./epoch.js";
 import { ChainlogError } from "./errors.js";
+import { decodeHoldRule, type HoldRule } from "./hold_rule.js";
 import { decodeShardName, getRegistryName, isPort } from "./names.js";
 import { decodeInherit, decodeSplit, type Inherit, INHERIT_KIND, type Split } from "./port_entries.js";
 import { SIGNATURE_SIZE } from "./signature.js";
@@ -27,6 +29,7 @@ export const CONTINUES_FLAG = 0x80;
 export const MAX_ENTRY_SIZE = 1 << 20;
 const PREDECESSOR_CHANGE = 14;
 const PROVE_FACTS_CHANGE = 17;
+const HOLD_RULE_CHANGE = 18;
 const MAX_LIST_LENGTH = 1000;
 
 /** An event with its content. */
@@ -64,6 +67,8 @@ export interface Genesis {
   predecessor: Buffer | undefined;
   /** Whether the shard starts as after its final backfill or, with a predecessor, opens only with proved facts. */
   provesFacts: boolean;
+  /** Whether the shard starts with the hold rule. A port with a predecessor has that shard's rule instead. */
+  hasHoldRule: boolean;
 }
 
 /** The fields of a key's revocation. `signer` is zero for the root keys, and `country` is empty for one shard. */
@@ -89,6 +94,7 @@ export type Fields =
   | Inherit
   | Epoch
   | Backfill
+  | HoldRule
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
@@ -154,16 +160,20 @@ function decodeEvents(decoder: Decoder): { fields: Fields; stubSize: number } {
 }
 
 function decodeGenesisChanges(decoder: Decoder, shard: string) {
-  const result: Pick<Genesis, "changes" | "predecessor" | "provesFacts"> = {
+  const result: Pick<Genesis, "changes" | "predecessor" | "provesFacts" | "hasHoldRule"> = {
     changes: [],
     predecessor: undefined,
     provesFacts: false,
+    hasHoldRule: false,
   };
   const decodeElement = () => {
     decoder.ensure(!result.provesFacts, `a change after type ${PROVE_FACTS_CHANGE}`);
     const type = decoder.readUint8();
+    decoder.ensure(!result.hasHoldRule || type === PROVE_FACTS_CHANGE, `change type ${type} after the hold rule`);
     if (type === PROVE_FACTS_CHANGE) {
       result.provesFacts = true;
+    } else if (type === HOLD_RULE_CHANGE) {
+      result.hasHoldRule = true;
     } else if (type === PREDECESSOR_CHANGE && isPort(shard) && !result.predecessor) {
       result.predecessor = decoder.readFixed(HASH_SIZE);
       decoder.ensure(result.predecessor.some(Boolean), "a predecessor whose ID is zero");
@@ -178,7 +188,7 @@ function decodeGenesisChanges(decoder: Decoder, shard: string) {
 
 function decodeGenesis(decoder: Decoder): Genesis {
   const shard = decodeShardName(decoder);
-  return {
+  const genesis: Genesis = {
     kind: "genesis",
     shard,
     nonce: decoder.readFixed(16),
@@ -186,6 +196,9 @@ function decodeGenesis(decoder: Decoder): Genesis {
     creator: decodeGrantFields(decoder),
     ...decodeGenesisChanges(decoder, shard),
   };
+  const isCreatorValid = genesis.hasHoldRule || !(genesis.creator.permissions & Permission.hold);
+  decoder.ensure(isCreatorValid, "the creator has the permission hold without the hold rule");
+  return genesis;
 }
 
 function decodeTarget(decoder: Decoder): Target {
@@ -264,6 +277,8 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return { kind: "track_keys" };
     case 16:
       return decodeBackfill(decoder);
+    case 17:
+      return decodeHoldRule(decoder);
     case 14:
       return decodeEpoch(decoder);
     default:

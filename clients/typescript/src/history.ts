@@ -135,7 +135,7 @@ function verifyRecords(shard: Shard, head: Head, file: ShardHistory): ProvedEntr
     const record = verifyRecord(shard, head, proved);
     const { entry, position } = record;
     const isExpected = authorityRecords.has(proved)
-      ? ["genesis", "grant", "rotate", "inherit"].includes(entry.fields.kind)
+      ? ["genesis", "grant", "rotate", "hold_rule", "inherit"].includes(entry.fields.kind)
       : file.keys.some((key) => matchesSelector(shard.id, { keyHash: key.key_hash }, entry));
     ensure(isExpected, "invalid_proof", "the entry neither gives authority nor concerns one of the keys", position);
     const judged = acceptRecord(verifier, record);

@@ -1,5 +1,4 @@
 import { isUtf8 } from "node:buffer";
-import { createRootFields } from "./authority.js";
 import { computeHash, Decoder } from "./encoding.js";
 import type { Fields } from "./entry.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
@@ -18,14 +17,21 @@ import {
   hasValidSignatures,
 } from "./record.js";
 import { checkGenesisKeys, type Registry } from "./registry.js";
-import { createGrant, createInitialState, encodeGrantState, pruneGrants, type State } from "./state.js";
+import {
+  createGrant,
+  createInitialState,
+  createRootGrant,
+  encodeGrantState,
+  pruneGrants,
+  type State,
+} from "./state.js";
 
 type Start = Extract<Inherit, { part: "start" }>;
 
 /** The `revoked_at` of a genesis whose creator's grant is no longer in the predecessor's state. */
 const REVOKED_AT_PRUNED = 1n;
 
-/** Judges a grant or a rotation against `state` without its signatures and sequence number, and applies it. */
+/** Judges a grant, a rotation or a hold rule against `state` without its signatures and sequence number, and applies it. */
 export type ApplyAction = (state: State, record: DecodedRecord) => void;
 
 function ensureValid(condition: unknown, detail: string): asserts condition {
@@ -75,20 +81,21 @@ export class GrantImport {
       this.portPositions.get(entry.grant) === signerGrant && this.portPositions.get(target) === targetGrant,
       "signer_grant or target_grant differs from the record's",
     );
-    ensureValid(fields.kind !== "rotate" || revokedAt === 0n, "a rotation has a nonzero revoked_at");
+    const createsGrant = fields.kind === "genesis" || fields.kind === "grant";
+    ensureValid(createsGrant || revokedAt === 0n, `a ${fields.kind} entry has a nonzero revoked_at`);
     if (fields.kind === "genesis") {
       ensureValid(
         record.position === 1n && computeShardId(record.data).equals(this.predecessor),
         "the genesis is not the predecessor's",
       );
       checkGenesisKeys(entry, fields);
-      this.state.grants.set(0n, { ...createGrant(createRootFields(fields.roots), 0n, 0n), rotations: [position] });
+      this.state.grants.set(0n, { ...createRootGrant(fields, position), rotations: [position] });
       this.state.grants.set(position, createGrant(fields.creator, position, 0n));
     } else {
       const translated = {
         ...entry,
         grant: signerGrant,
-        fields: fields.kind === "rotate" ? { ...fields, target: targetGrant } : fields,
+        fields: this.translateFields(fields, targetGrant),
       };
       const hashed = hashRecord(this.predecessor, this.predecessor, { ...record, position });
       this.applyAction(this.state, { ...hashed, entry: translated });
@@ -96,6 +103,13 @@ export class GrantImport {
     this.lastPosition = record.position;
     this.portPositions.set(record.position, position);
     this.origins.set(position, { position: record.position, revokedAt });
+  }
+
+  /** Returns `fields` with the port's positions. A hold rule loses the grants that are not imported. */
+  private translateFields(fields: Fields, targetGrant: bigint): Fields {
+    if (fields.kind === "rotate") return { ...fields, target: targetGrant };
+    if (fields.kind !== "hold_rule") return fields;
+    return { ...fields, grants: fields.grants.flatMap((named) => this.portPositions.get(named) ?? []) };
   }
 
   /** Applies a part of the predecessor's authority that its grants and rotations do not define. */
@@ -120,6 +134,7 @@ export class GrantImport {
         ...this.origins.get(grant.position),
         parent: getOriginalPosition(grant.parent),
         rotations,
+        holdRulePosition: getOriginalPosition(grant.holdRulePosition),
       });
     });
     return new Frontier().appendLeaves(leaves);
@@ -153,6 +168,8 @@ interface PartialImport {
   facts: Buffer[];
   stateParts: Buffer[];
   hasRecordAfterFact: boolean;
+  /** The index of the inherited `hold_rule` entry, or 0. */
+  holdRuleIndex: bigint;
 }
 
 /** Checks that `partial` has the state of its checkpoint, and that state's facts and `epochNumber`. */
@@ -201,6 +218,7 @@ export class InheritanceJudge {
         facts: [],
         stateParts: [],
         hasRecordAfterFact: false,
+        holdRuleIndex: 0n,
       };
       inheritance.splitPosition = inherit.split.position;
       inheritance.checkpointPosition = inherit.checkpoint.position;
@@ -214,12 +232,14 @@ export class InheritanceJudge {
     if (inherit.part === "record") {
       partial.grants.applyRecord(inherit.record, position);
       partial.hasRecordAfterFact ||= partial.facts.length > 0;
+      if (inherit.record.entry.fields.kind === "hold_rule") partial.holdRuleIndex = inherit.index;
     } else if (inherit.part === "fact") {
       partial.grants.applyFact(inherit.fact);
       partial.facts.push(inherit.fact);
     } else if (inherit.part === "state") {
       partial.stateParts.push(inherit.state);
     } else {
+      ensureValid(inherit.holdRuleIndex === partial.holdRuleIndex, "the end has another index of the hold rule");
       if (provesFacts || partial.stateParts.length > 0) verifyFacts(partial, inherit.epochNumber);
       const { size, root } = partial.grants.buildOriginalTree();
       ensureValid(inherit.splitPosition === inheritance.splitPosition, "the end has another split position");

@@ -20,7 +20,7 @@ export interface IncludedRecord extends LogRecord {
   inclusionPath: Buffer[];
 }
 
-/** The predecessor's genesis, grant or rotation. `signerGrant` and `targetGrant` are positions in the port. */
+/** The predecessor's genesis, grant, rotation or hold rule. `signerGrant` and `targetGrant` are positions in the port. */
 export interface InheritedRecord extends LogRecord {
   shardId: Buffer;
   entry: Entry;
@@ -35,7 +35,7 @@ export type Inherit = { kind: "inherit"; stateHash: Buffer; index: bigint } & (
   | { part: "record"; record: InheritedRecord }
   | { part: "fact"; fact: Buffer }
   | { part: "state"; state: Buffer }
-  | { part: "end"; splitPosition: bigint; epochNumber: bigint }
+  | { part: "end"; splitPosition: bigint; epochNumber: bigint; holdRuleIndex: bigint }
 );
 
 /** Decodes the fields of a `split`. */
@@ -64,7 +64,10 @@ function decodeInheritedRecord(decoder: Decoder, decodeEntry: (data: Buffer) => 
   // This bounds the recursion of decodeEntry.
   decoder.ensure(((record.data[1] ?? 0) & 0x7f) !== INHERIT_KIND, "an inherited inherit entry");
   const entry = decodeEntry(record.data);
-  decoder.ensure(["genesis", "grant", "rotate"].includes(entry.fields.kind), `an inherited ${entry.fields.kind}`);
+  decoder.ensure(
+    ["genesis", "grant", "rotate", "hold_rule"].includes(entry.fields.kind),
+    `an inherited ${entry.fields.kind}`,
+  );
   return {
     ...record,
     shardId,
@@ -80,7 +83,7 @@ export function decodeInherit(decoder: Decoder, decodeEntry: (data: Buffer) => E
   const common = { kind: "inherit" as const, stateHash: decoder.readFixed(HASH_SIZE), index: decoder.readVarint() };
   const part = decoder.readUint8();
   decoder.ensure(
-    part >= 1 && part <= 5 && (part === 1) === (common.index === 0n),
+    part >= 1 && part <= 6 && (part === 1) === (common.index === 0n),
     `part ${part} with index ${common.index}`,
   );
   switch (part) {
@@ -98,7 +101,16 @@ export function decodeInherit(decoder: Decoder, decodeEntry: (data: Buffer) => E
       return { ...common, part: "fact", fact: decoder.readBytes(1) };
     case 5:
       return { ...common, part: "state", state: decoder.readBytes(1) };
-    default:
-      return { ...common, part: "end", splitPosition: decoder.readVarint(), epochNumber: decoder.readVarint() };
+    default: {
+      const holdRuleIndex = part === 6 ? decoder.readVarint() : 0n;
+      decoder.ensure(part !== 6 || holdRuleIndex !== 0n, "the index of the inherited hold rule is 0");
+      return {
+        ...common,
+        part: "end",
+        holdRuleIndex,
+        splitPosition: decoder.readVarint(),
+        epochNumber: decoder.readVarint(),
+      };
+    }
   }
 }

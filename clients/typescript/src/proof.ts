@@ -1,4 +1,5 @@
 import { z } from "zod";
+import { Permission } from "./authority.js";
 import { type Entry, needsGrant } from "./entry.js";
 import { checkErasureClaims, getErasureClaims } from "./erasure.js";
 import { ensure } from "./errors.js";
@@ -84,7 +85,13 @@ export function acceptRecord(verifier: Verifier, record: HashedRecord): JudgedRe
 const getPathStart = ({ fields, grant }: Entry) => ("target" in fields ? fields.target : grant);
 
 /** Checks that a later checkpoint records no revocation or rotation of `expected` before `position` that is omitted. */
-function checkGrant(expected: Grant, proved: z.infer<typeof provedGrantSchema>, grantTree: Tree, position: bigint) {
+function checkGrant(
+  expected: Grant,
+  proved: z.infer<typeof provedGrantSchema>,
+  grantTree: Tree,
+  position: bigint,
+  hasLaterHoldRule: boolean,
+) {
   const name = `grant ${expected.position}`;
   const isIncluded = verifyInclusion(proved.state, proved.leaf_index, grantTree, proved.inclusion_path);
   ensureProved(isIncluded, `${name} is not included in the checkpoint`, position);
@@ -92,7 +99,12 @@ function checkGrant(expected: Grant, proved: z.infer<typeof provedGrantSchema>, 
   ensureProved(later.revokedAt === 0n || later.revokedAt >= position, `${name} was revoked earlier`, position);
   const rotations = later.rotations.filter((rotation) => rotation < position);
   const { keys, threshold } = rotations.length < later.rotations.length ? expected : later;
-  const earlier = encodeGrantState({ ...later, keys, threshold, rotations, revokedAt: 0n });
+  // Before the hold rule, no grant had its permission.
+  const beforeHoldRule = hasLaterHoldRule && {
+    holdRulePosition: 0n,
+    permissions: later.permissions & ~Permission.hold,
+  };
+  const earlier = encodeGrantState({ ...later, keys, threshold, rotations, revokedAt: 0n, ...beforeHoldRule });
   ensureProved(earlier.equals(encodeGrantState(expected)), `${name} differs from the checkpoint's`, position);
 }
 
@@ -152,7 +164,10 @@ function verifyEntryProof(
   // The copies keep the state before the entry, which may itself revoke or rotate a grant of the path.
   const path = copyGrantPath(verifier.state, revokingGrant ?? getPathStart(entry));
   const judged = acceptRecord(verifier, record);
-  const pathPositions = new Set([1n, ...path.flatMap((grant) => [grant.position, ...grant.rotations])]);
+  const pathPositions = new Set([
+    1n,
+    ...path.flatMap((grant) => [grant.position, grant.holdRulePosition, ...grant.rotations]),
+  ]);
   for (const proved of proof.authority_records) {
     ensureProved(pathPositions.has(proved.position), "the authority record is not on the path", proved.position);
   }
@@ -161,10 +176,19 @@ function verifyEntryProof(
   const { fields } = checkpoint.entry;
   ensureProved(fields.kind === "checkpoint" && checkpoint.position > position, "no later checkpoint", position);
   ensureProved(proof.grants.length <= path.length, `expected ${path.length} grants`, position);
+  const rootLeaf = proof.grants[path.length - 1];
+  ensureProved(rootLeaf, "grant 0 is missing", position);
+  const grantTree = { size: fields.grantCount, root: fields.grantsRoot };
+  ensureProved(
+    verifyInclusion(rootLeaf.state, rootLeaf.leaf_index, grantTree, rootLeaf.inclusion_path),
+    "grant 0 is not included in the checkpoint",
+    position,
+  );
+  const hasLaterHoldRule = decodeGrantState(rootLeaf.state).holdRulePosition >= position;
   for (const [index, expected] of path.entries()) {
     const proved = proof.grants[index];
     ensureProved(proved, `grant ${expected.position} is missing`, position);
-    checkGrant(expected, proved, { size: fields.grantCount, root: fields.grantsRoot }, position);
+    checkGrant(expected, proved, grantTree, position, hasLaterHoldRule);
   }
   const authority = path.filter((grant) => grant.position <= (revokingGrant ?? entry.grant));
   return { shard: shard.name, record: judged, authority };

@@ -17,6 +17,8 @@ import {
   encodeVarint,
   HASH_SIZE,
 } from "./encoding.js";
+import type { Genesis } from "./entry.js";
+import { startHoldRule } from "./hold_rule.js";
 import type { Revocation } from "./key_facts.js";
 import { Frontier } from "./merkle.js";
 import { decodeShardName } from "./names.js";
@@ -32,6 +34,8 @@ export interface Grant extends GrantFields {
   /** The position of the revocation, or 0. */
   revokedAt: bigint;
   rotations: bigint[];
+  /** For grant 0, the position of the entry that started the hold rule. Otherwise 0. */
+  holdRulePosition: bigint;
   /** The keys that rotations have replaced, and how many of them precede the last rotation by an ancestor. */
   formerKeys: Buffer[];
   replacedKeyCount: number;
@@ -92,11 +96,19 @@ export function createGrant(fields: GrantFields, position: bigint, parent: bigin
     parent,
     revokedAt: 0n,
     rotations: [],
+    holdRulePosition: 0n,
     formerKeys: [],
     replacedKeyCount: 0,
     issuerKeys: [],
     streams: new Map(),
   };
+}
+
+/** Returns grant 0 as `genesis`, which is at `position`, defines it. */
+export function createRootGrant(genesis: Genesis, position: bigint): Grant {
+  const root = createGrant(createRootFields(genesis.roots), 0n, 0n);
+  if (genesis.hasHoldRule) startHoldRule(root, position);
+  return root;
 }
 
 /** Reports whether a grant is neither revoked nor expired at `timestamp`. */
@@ -135,7 +147,13 @@ export function encodeGrantState(grant: Grant): Buffer {
     grant.position === 0n
       ? [encodeRoots(grant)]
       : [encodeVarint(grant.parent), encodeGrantFields(grant), encodeVarint(grant.revokedAt)];
-  return Buffer.concat([encodeVarint(grant.position), ...fields, encodeList(grant.rotations.map(encodeVarint))]);
+  const holdRule = grant.holdRulePosition === 0n ? [] : [encodeVarint(grant.holdRulePosition)];
+  return Buffer.concat([
+    encodeVarint(grant.position),
+    ...fields,
+    encodeList(grant.rotations.map(encodeVarint)),
+    ...holdRule,
+  ]);
 }
 
 /** Decodes a `grant_state`, which has no streams. */
@@ -148,6 +166,10 @@ export function decodeGrantState(data: Buffer): Grant {
   const grant = createGrant(fields, position, parent);
   if (position !== 0n) grant.revokedAt = decoder.readVarint();
   grant.rotations = decoder.readList(() => decoder.readVarint());
+  if (position === 0n && !decoder.isAtEnd) {
+    startHoldRule(grant, decoder.readVarint());
+    decoder.ensure(grant.holdRulePosition !== 0n, "the hold rule's position is 0");
+  }
   decoder.ensureEnd();
   return grant;
 }

@@ -1,6 +1,5 @@
 import {
   allowsType,
-  createRootFields,
   type GrantFields,
   isExpired,
   isSameKeySet,
@@ -13,6 +12,7 @@ import { computeHash } from "./encoding.js";
 import { decodeEntry, type Entry, type Fields, isDerived } from "./entry.js";
 import { applyEpoch, getLastEpoch } from "./epoch.js";
 import { catchError, ChainlogError, ensure } from "./errors.js";
+import { applyHoldRule, isDeniedHolds, needsHoldPermission } from "./hold_rule.js";
 import { GrantImport, hasValidInheritedSignatures, InheritanceJudge } from "./inheritance.js";
 import { Frontier } from "./merkle.js";
 import { getCountry, getRegistryName } from "./names.js";
@@ -38,6 +38,7 @@ import {
 import { isValidKey } from "./signature.js";
 import {
   createGrant,
+  createRootGrant,
   encodeGrantState,
   encodeState,
   getGrantPath,
@@ -111,7 +112,11 @@ export class Verifier {
   private static readonly applyInheritedAction = (state: State, record: DecodedRecord): void => {
     const { fields } = record.entry;
     const verifier = new Verifier(state, true);
-    ensure(fields.kind === "grant" || fields.kind === "rotate", "invalid_inheritance", `an inherited ${fields.kind}`);
+    ensure(
+      fields.kind === "grant" || fields.kind === "rotate" || fields.kind === "hold_rule",
+      "invalid_inheritance",
+      `an inherited ${fields.kind}`,
+    );
     verifier.applyFields(record, verifier.authenticateSigner(record), fields);
   };
 
@@ -226,7 +231,7 @@ export class Verifier {
       state.registryEntries.push({ position, data });
     }
     state.shardName = genesis.shard;
-    state.grants.set(0n, createGrant(createRootFields(genesis.roots), 0n, 0n));
+    state.grants.set(0n, createRootGrant(genesis, 1n));
     state.grants.set(1n, createGrant(genesis.creator, 1n, 0n));
     if (genesis.provesFacts) Object.assign(state, { isTrackingKeys: true, charges: new Map() });
     if (genesis.predecessor && this.isSparse) {
@@ -288,6 +293,9 @@ export class Verifier {
         checkPermission(signer, "append");
         const isAllowed = fields.events.every(({ type }) => allowsType(signer, type));
         ensure(isAllowed, "type_not_allowed", "an event type matches no prefix of the grant");
+        const isReserved =
+          isDeniedHolds(this.state, signer) && fields.events.some(({ type }) => needsHoldPermission(type));
+        ensure(!isReserved, "type_not_allowed", "an event type needs the permission hold");
         ensure(!this.registry, "permission_denied", "a registry is public and takes no events");
         this.markPending(record);
         break;
@@ -316,6 +324,9 @@ export class Verifier {
         Object.assign(target, fields.keySet).rotations.push(record.position);
         break;
       }
+      case "hold_rule":
+        applyHoldRule(this.state, signer, fields, record.position);
+        break;
       case "tombstone":
         checkPermission(signer, "erase");
         this.markPending(record);

@@ -6,6 +6,7 @@ import { type Country, isRetriable, sleepUntilAborted } from "./country.js";
 import { decodeEntry, type EventBody, isStub, SALT_SIZE } from "./entry.js";
 import { hasUnpairedSurrogate } from "./encoding.js";
 import { ChainlogError, ensure } from "./errors.js";
+import { isPlainRelease, needsHoldPermission } from "./hold_rule.js";
 import { normalizeKey } from "./identifier.js";
 import { findEventProblem } from "./payload.js";
 import type { SigningKey } from "./keys.js";
@@ -188,7 +189,16 @@ async function fenceMovedEntry(country: Country, route: Route, moved: Buffer, si
 // Limits what a faulty node can make the client hold.
 const MAX_GRANT_PAGES = 512;
 
-type WriterGrant = Response<"AppendService/GetWriterState">["grants"][number] & {
+type WriterState = Response<"AppendService/GetWriterState">;
+type ListedGrant = WriterState["grants"][number] & {
+  /** The shard has the hold rule, and the grant lacks its permission. */
+  isDeniedHolds: boolean;
+};
+
+const listGrants = ({ grants, hasHoldRule }: WriterState): ListedGrant[] =>
+  grants.map((grant) => ({ ...grant, isDeniedHolds: hasHoldRule && !(grant.permissions & Permission.hold) }));
+
+type WriterGrant = ListedGrant & {
   nextSequence: bigint;
   wasExpiring: boolean;
 };
@@ -379,19 +389,31 @@ export class Writer {
 
   private async selectGrant(route: Route, events: EventBody[], signal: AbortSignal): Promise<WriterGrant> {
     if (this.grants?.some((grant) => !grant.wasExpiring && isExpiring(grant))) this.grants = undefined;
-    const allowsEvents = (candidate: Pick<WriterGrant, "typePrefixes">) =>
-      events.every(({ type }) => allowsType(candidate, type));
+    const allowsEvents = (candidate: ListedGrant) =>
+      events.every(
+        ({ type }) => allowsType(candidate, type) && !(candidate.isDeniedHolds && needsHoldPermission(type)),
+      );
     if (!this.grants || (this.isAcceptanceIncomplete && !this.grants.some(allowsEvents))) {
       this.grants = await this.fetchGrants(route, allowsEvents, signal);
     }
-    const grant = this.grants.find(allowsEvents);
-    ensure(grant, "type_not_allowed", `no grant of the key in ${this.shard} allows every event type of the entry`);
+    const allowing = this.grants.filter(allowsEvents);
+    // A plain release goes under a grant with which it lifts the hold, if the key has one.
+    const hasRelease = events.some(({ type }) => isPlainRelease(type));
+    const grant = allowing.find(({ isDeniedHolds }) => !hasRelease || !isDeniedHolds) ?? allowing[0];
+    const advice = events.some(({ type }) => needsHoldPermission(type))
+      ? "; a hold type needs the permission hold"
+      : "";
+    ensure(
+      grant,
+      "type_not_allowed",
+      `no grant of the key in ${this.shard} allows every event type of the entry${advice}`,
+    );
     return grant;
   }
 
   private async fetchGrants(
     route: Route,
-    allowsEvents: (candidate: Pick<WriterGrant, "typePrefixes">) => boolean,
+    allowsEvents: (candidate: ListedGrant) => boolean,
     signal: AbortSignal,
   ): Promise<WriterGrant[]> {
     const { shard } = route;
@@ -410,14 +432,14 @@ export class Writer {
       ensure(
         !this.isAcceptanceIncomplete ||
           pages.some((page) =>
-            page.grants.some((grant) => grant.permissions & Permission.append && allowsEvents(grant)),
+            listGrants(page).some((grant) => grant.permissions & Permission.append && allowsEvents(grant)),
           ),
         "unavailable",
         `shard ${shard} reaches no majority of its country's shard, which knows the grants that the key has accepted`,
       );
       return pages;
     });
-    const grants = responses.flatMap((response) => response.grants);
+    const grants = responses.flatMap(listGrants);
     const candidates = (responses[0]?.unacceptedGrants ?? [])
       .map(
         (grant) =>

@@ -58,9 +58,9 @@ test("a new writer continues under a renewal if its grant ends after the query",
 });
 
 test("an unknown entry is not saved after a later one under another grant", async (context) => {
-  const { key } = await cluster.createGrantedKey("officer", "append", "--types", "customs_release");
+  const { key } = await cluster.createGrantedKey("officer", "append,hold", "--types", "customs_release");
   const holder = ["--public-key", key.publicKey.toString("hex"), "--subject", "officer"];
-  await cluster.appendByCommand("grant", ...holder, "--allow", "append", "--types", "customs_hold");
+  await cluster.appendByCommand("grant", ...holder, "--allow", "append,hold", "--types", "customs_hold");
   const client = cluster.createClient({ key });
   const writer = client.createWriter(SHARD);
   const callMethod = Reflect.get(Endpoint.prototype, "callMethod");

@@ -46,7 +46,7 @@ func ParseHoldType(eventType string) (name string, change HoldChange) {
 
 // applyHoldEvent returns the encoded holds after event, in the order in which they were opened.
 func applyHoldEvent(encoded []byte, event *Event) []byte {
-	name, change := ParseHoldType(event.Type)
+	name, change := holdtype.ParseEffect(event.Type, event.LacksHoldPermission)
 	if change == 0 {
 		return encoded
 	}

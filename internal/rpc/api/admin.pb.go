@@ -381,7 +381,9 @@ type ShardStatus struct {
 	HasObjects   bool          `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
 	AppendStages *AppendStages `protobuf:"bytes,100,opt,name=append_stages,json=appendStages,proto3" json:"append_stages,omitempty"`
 	// Set if appends waited for this replica's window during most of the last second.
-	Overload      *Overload `protobuf:"bytes,110,opt,name=overload,proto3" json:"overload,omitempty"`
+	Overload *Overload `protobuf:"bytes,110,opt,name=overload,proto3" json:"overload,omitempty"`
+	// The replica's state at position has the hold rule.
+	HasHoldRule   bool `protobuf:"varint,130,opt,name=has_hold_rule,json=hasHoldRule,proto3" json:"has_hold_rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *ShardStatus) GetOverload() *Overload {
 		return x.Overload
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetHasHoldRule() bool {
+	if x != nil {
+		return x.HasHoldRule
+	}
+	return false
 }
 
 type Overload struct {
@@ -2096,7 +2105,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xc5\x06\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xea\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2121,7 +2130,8 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\vhas_objects\x18- \x01(\bR\n" +
 	"hasObjects\x12>\n" +
 	"\rappend_stages\x18d \x01(\v2\x19.chainlog.v1.AppendStagesR\fappendStages\x121\n" +
-	"\boverload\x18n \x01(\v2\x15.chainlog.v1.OverloadR\boverloadB\x14\n" +
+	"\boverload\x18n \x01(\v2\x15.chainlog.v1.OverloadR\boverload\x12#\n" +
+	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRuleB\x14\n" +
 	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\":\n" +
 	"\bOverload\x12.\n" +
 	"\x06grants\x18\x01 \x03(\v2\x16.chainlog.v1.GrantLoadR\x06grants\"g\n" +

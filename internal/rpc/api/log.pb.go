@@ -1061,7 +1061,9 @@ type GetWriterStateResponse struct {
 	MissedGrants []uint64 `protobuf:"varint,120,rep,packed,name=missed_grants,json=missedGrants,proto3" json:"missed_grants,omitempty"`
 	// With include_former, the present key of the parent of each of former_grants,
 	// and of the key's first 1,000 live grants, by the grant's position. It is zero for the root keys.
-	ParentKeys    map[uint64][]byte `protobuf:"bytes,121,rep,name=parent_keys,json=parentKeys,proto3" json:"parent_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ParentKeys map[uint64][]byte `protobuf:"bytes,121,rep,name=parent_keys,json=parentKeys,proto3" json:"parent_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The shard reserves the hold types to the grants with the permission hold.
+	HasHoldRule   bool `protobuf:"varint,130,opt,name=has_hold_rule,json=hasHoldRule,proto3" json:"has_hold_rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1208,13 @@ func (x *GetWriterStateResponse) GetParentKeys() map[uint64][]byte {
 		return x.ParentKeys
 	}
 	return nil
+}
+
+func (x *GetWriterStateResponse) GetHasHoldRule() bool {
+	if x != nil {
+		return x.HasHoldRule
+	}
+	return false
 }
 
 type RevokedKey struct {
@@ -3569,7 +3578,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x16omit_uncompared_copies\x18y \x01(\bR\x14omitUncomparedCopies\"7\n" +
 	"\x03Pin\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\xfa\x06\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\x9f\a\n" +
 	"\x16GetWriterStateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\fR\ashardId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -3594,7 +3603,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x18is_acceptance_incomplete\x18R \x01(\bR\x16isAcceptanceIncomplete\x12#\n" +
 	"\rmissed_grants\x18x \x03(\x04R\fmissedGrants\x12T\n" +
 	"\vparent_keys\x18y \x03(\v23.chainlog.v1.GetWriterStateResponse.ParentKeysEntryR\n" +
-	"parentKeys\x1a=\n" +
+	"parentKeys\x12#\n" +
+	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRule\x1a=\n" +
 	"\x0fParentKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe3\x03\n" +

@@ -116,6 +116,7 @@ func (s *Runner) storeBatch(verified batch.Verified) error {
 func (s *Runner) publishApplied() {
 	point := s.applier.GetPoint()
 	s.isPending.Store(s.inherits && s.applier.GetVerifier().GetInheritance().OpenedAt == 0)
+	s.hasHoldRule.Store(s.applier.GetVerifier().HasHoldRule())
 	if state := s.applier.GetVerifier(); s.epochs.Load() == nil || s.GetEpochNumber() != state.GetEpochNumber() {
 		s.epochs.Store(new(state.ListEpochs()))
 	}

@@ -158,6 +158,8 @@ type Runner struct {
 	lacksBackfill atomic.Bool
 	// lacksFinalBackfill is true while the applied state accepts issuer keys, which no verdict proves.
 	lacksFinalBackfill atomic.Bool
+	// hasHoldRule is that of the applied state.
+	hasHoldRule atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool
 	// ownerEpoch is the argument of the last SetOwnerEpoch.

@@ -24,7 +24,7 @@ const (
 
 // pinnedKinds stay local when their segment is evicted. A starting view and every proof of authority
 // need some, however old, and must not depend on the object store. They hold nothing erasable.
-var pinnedKinds = []entry.Kind{entry.KindGenesis, entry.KindGrant, entry.KindRevoke, entry.KindRevokeKey, entry.KindRotate, entry.KindAttest, entry.KindCheckpoint, entry.KindSplit, entry.KindInherit, entry.KindEpoch, entry.KindBackfill}
+var pinnedKinds = []entry.Kind{entry.KindGenesis, entry.KindGrant, entry.KindRevoke, entry.KindRevokeKey, entry.KindRotate, entry.KindAttest, entry.KindCheckpoint, entry.KindSplit, entry.KindInherit, entry.KindEpoch, entry.KindBackfill, entry.KindHoldRule}
 
 // pinnedRecords is the part of an evicted tile that stays local.
 type pinnedRecords struct {

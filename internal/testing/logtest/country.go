@@ -31,8 +31,8 @@ type Country struct {
 	NodeSigners []*entry.Signer
 	// Registry is the registry's log. Its ID is the hash that a trust file pins.
 	Registry *Log
-	// ProvesFacts is set in the genesis of each shard that is created afterwards.
-	ProvesFacts bool
+	// ProvesFacts and HasHoldRule are set in the genesis of each shard that is created afterwards.
+	ProvesFacts, HasHoldRule bool
 
 	t           testutil.TB
 	nodeNumbers []uint16

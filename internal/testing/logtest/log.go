@@ -45,6 +45,9 @@ func newLogFromGenesis(country *Country, fields entry.Genesis) *Log {
 	country.t.Helper()
 	fields.Nonce, fields.Roots, fields.ProvesFacts = [16]byte{1}, country.Roots, country.ProvesFacts
 	fields.Creator = entry.Grant{Subject: "admin", Permissions: entry.AllPermissions, Depth: 8}
+	if fields.HasHoldRule = country.HasHoldRule; fields.HasHoldRule {
+		fields.Creator.Permissions |= entry.PermissionHold
+	}
 	genesis, shardID, err := entry.BuildGenesis(fields, country.AdminSigner)
 	log := newEmptyLog(country, fields.Name, getValue(country.t, shardID, err))
 	log.provesFacts = fields.ProvesFacts

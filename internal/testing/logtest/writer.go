@@ -3,6 +3,7 @@ package logtest
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
@@ -106,4 +107,15 @@ func (w *Writer) Rotate(target *Writer, signer *entry.Signer) uint64 {
 	position := w.Append(entry.Entry{Kind: entry.KindRotate, Rotate: &entry.Rotate{Grant: target.Grant, PublicKey: signer.GetPublicKey()}})
 	target.Signers = []*entry.Signer{signer}
 	return position
+}
+
+// StartHoldRule appends the hold rule under the root keys, and gives its permission to the grants of writers.
+func (l *Log) StartHoldRule(writers ...*Writer) uint64 {
+	l.t.Helper()
+	rule := new(entry.HoldRule)
+	for _, writer := range writers {
+		rule.Grants = append(rule.Grants, writer.Grant)
+	}
+	slices.Sort(rule.Grants)
+	return l.Root.Append(entry.Entry{Kind: entry.KindHoldRule, HoldRule: rule})
 }

@@ -201,16 +201,18 @@ func (b *historyBuilder) addGrants(ctx context.Context) (map[uint64]bool, error)
 	}
 }
 
-// addRotations adds the rotations of grants that precede the last record.
+// addRotations adds the rotations of grants, and the hold rule, that precede the last record.
 func (b *historyBuilder) addRotations(ctx context.Context, grants map[uint64]bool) error {
 	var positions []uint64
-	query := client.Query{Kind: entry.KindRotate, To: b.file.Records[len(b.file.Records)-1].Position}
-	for record, err := range b.source.Client.FindRecords(ctx, b.source.Shard, query) {
-		if err != nil {
-			return err
-		}
-		if grants[record.Entry.Rotate.Grant] {
-			positions = append(positions, record.Position)
+	for _, kind := range []entry.Kind{entry.KindRotate, entry.KindHoldRule} {
+		query := client.Query{Kind: kind, To: b.file.Records[len(b.file.Records)-1].Position}
+		for record, err := range b.source.Client.FindRecords(ctx, b.source.Shard, query) {
+			if err != nil {
+				return err
+			}
+			if kind == entry.KindHoldRule || grants[record.Entry.Rotate.Grant] {
+				positions = append(positions, record.Position)
+			}
 		}
 	}
 	return b.appendRecords(ctx, &b.file.AuthorityRecords, positions)

@@ -360,7 +360,7 @@ func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName, prede
 	root, _ := state.GetGrant(entry.RootGrant)
 	genesis, _, err := entry.BuildGenesis(entry.Genesis{
 		Name: name, Roots: root.Roots, Creator: creator, Predecessor: predecessor,
-		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts,
+		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts, HasHoldRule: state.HasHoldRule(),
 	}, o.Client.GetSigner())
 	return genesis, err
 }

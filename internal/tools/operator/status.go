@@ -78,6 +78,8 @@ type ShardStatus struct {
 	Problems []Problem `json:"problems"`
 	// Overload is set while appends wait for admission.
 	Overload *Overload `json:"overload,omitempty"`
+	// LacksHoldRule reports that any grant with append places and releases holds, although the feature level has the hold rule.
+	LacksHoldRule bool `json:"lacks_hold_rule,omitempty"`
 	// Upgrade is set for the registry in the status of a country below the latest feature level.
 	Upgrade *UpgradeStatus `json:"upgrade,omitempty"`
 }
@@ -261,6 +263,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		if isLater && (status.Leader == "" || replica.isVoting()) {
 			status.Epoch, status.Position = replica.report.Epoch, replica.report.Position
 			copy(status.ChainHash[:], replica.report.ChainHash)
+			status.LacksHoldRule = !replica.report.HasHoldRule && s.registry.GetFeatureLevel() >= entry.KindHoldRule.GetFeatureLevel()
 		}
 	}
 	for index := range status.Replicas {

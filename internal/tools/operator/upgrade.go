@@ -28,7 +28,7 @@ var fixesByLevel = map[entry.FeatureLevel][]string{
 		"a faulty leader can neither omit a revocation from a new port nor end a grant by a backfill entry",
 	},
 	entry.FeatureLevelCustodyControls: {
-		"nodes refuse clients and views that would misread the entries of level 5",
+		"after 'chainlog hold enforce', only a grant with the permission hold places or releases a customs hold",
 	},
 }
 

@@ -124,7 +124,13 @@ func isMissing(path string) bool {
 func (country *Country) buildRegistryGenesis(options CountryOptions, shards []entry.ShardName, ca *CA, administrator *entry.Signer) ([]byte, error) {
 	var changes []entry.Change
 	level := cmp.Or(options.FeatureLevel, entry.LatestFeatureLevel)
-	provesFacts := level >= entry.FeatureLevelProvedFacts
+	template := entry.Genesis{
+		Roots: options.Roots, Creator: administratorGrant,
+		ProvesFacts: level >= entry.FeatureLevelProvedFacts, HasHoldRule: level >= entry.FeatureLevelCustodyControls,
+	}
+	if template.HasHoldRule {
+		template.Creator.Permissions |= entry.PermissionHold
+	}
 	if level != entry.FeatureLevelInitial {
 		changes = append(changes, entry.SetFeatureLevel{Level: level})
 	}
@@ -147,13 +153,15 @@ func (country *Country) buildRegistryGenesis(options CountryOptions, shards []en
 		if members, err = placer.Place(nil, replicaCount); err != nil {
 			return nil, err
 		}
-		genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: shard, Roots: options.Roots, Creator: administratorGrant, ProvesFacts: provesFacts}, administrator)
+		template.Name = shard
+		genesis, _, err := entry.BuildGenesis(template, administrator)
 		if err != nil {
 			return nil, err
 		}
 		changes = append(changes, entry.CreateShard{Genesis: genesis, Nodes: ListNodeNumbers(members)})
 	}
-	genesis, _, err := entry.BuildGenesis(entry.Genesis{Name: registryName, Roots: options.Roots, Creator: administratorGrant, Changes: changes, ProvesFacts: provesFacts}, administrator)
+	template.Name, template.Changes = registryName, changes
+	genesis, _, err := entry.BuildGenesis(template, administrator)
 	if err != nil {
 		return nil, err
 	}

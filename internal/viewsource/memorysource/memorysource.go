@@ -68,7 +68,7 @@ func (s *Source) findRecords(kind entry.Kind, from, to uint64) []client.Record {
 		verdict := s.Log.GetVerdict(record.Position)
 		if decoded, err := entry.Decode(record.Data); err == nil && verdict.Err == nil && decoded.Kind == kind {
 			decoded.ComputeDigest(s.Log.ID)
-			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject, Issuers: verdict.Issuers})
+			found = append(found, client.Record{Record: record, Entry: decoded, Subject: verdict.Subject, Issuers: verdict.Issuers, LacksHoldPermission: verdict.LacksHoldPermission})
 		}
 	}
 	return found
@@ -236,6 +236,7 @@ func (s *stream) applyRecords(records []entry.Record) []client.Record {
 	for index, record := range records {
 		verdict := s.verifier.Apply(&prepared[index], record.Timestamp)
 		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Issuers: verdict.Issuers, Rejected: verdict.Err}
+		verified[index].LacksHoldPermission = verdict.LacksHoldPermission
 	}
 	return verified
 }

@@ -23,7 +23,7 @@ type rowRetention struct {
 	expirySeconds int64
 }
 
-func (r *rowRetention) applyEvent(eventType string, timestamp int64) {
+func (r *rowRetention) applyEvent(eventType string, timestamp int64, isDeniedHolds bool) {
 	eventType = cmp.Or(holdTypeAliases[eventType], eventType)
 	switch verb, _, _ := strings.Cut(eventType, "."); verb {
 	case "customs_hold":
@@ -32,7 +32,9 @@ func (r *rowRetention) applyEvent(eventType string, timestamp int64) {
 		}
 		r.openHolds[eventType[len(verb):]] = true
 	case "customs_release":
-		delete(r.openHolds, eventType[len(verb):])
+		if !isDeniedHolds {
+			delete(r.openHolds, eventType[len(verb):])
+		}
 	default:
 		r.dayCount = retentionDays[eventType]
 	}

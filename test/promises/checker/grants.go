@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ type grantTable struct {
 	rootThreshold int
 	rootKeys      []spec.PublicKey
 
-	isTrackingKeys bool
+	isTrackingKeys, hasHoldRule bool
 	// isPending is true for a port until its import ends.
 	isPending bool
 	imported  *grantImport
@@ -31,7 +32,7 @@ type grant struct {
 	isRevokedAtOpening bool
 }
 
-var requiredPermissions = map[byte]byte{
+var requiredPermissions = map[byte]uint64{
 	spec.KindGrant: spec.PermissionGrant, spec.KindTombstone: spec.PermissionErase, spec.KindAttest: spec.PermissionAttest,
 	spec.KindSplit: spec.PermissionConfigure,
 }
@@ -49,6 +50,7 @@ func (t *grantTable) addGrant(position uint64, fields spec.Grant, parent *grant)
 func (t *grantTable) applyGenesis(e *spec.Entry, position uint64) {
 	t.rootThreshold, t.rootKeys, t.isPending = e.RootThreshold, e.RootKeys, e.HasPredecessor
 	t.isTrackingKeys = e.ProvesFacts && position == 1 // An inherited genesis creates only grants.
+	t.hasHoldRule = e.HasHoldRule
 	t.addGrant(position, e.NewGrant, t.grants[0])
 }
 
@@ -83,7 +85,7 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 		return fmt.Errorf("stream %d of grant %d has sequence number %d after %d", e.Stream, e.Grant, e.Sequence, lastSequence)
 	}
 	for ancestor := signer; ancestor != nil; ancestor = ancestor.parent {
-		if err := ancestor.checkAllows(e, timestamp); err != nil {
+		if err := cmp.Or(ancestor.checkAllows(e, timestamp), t.checkHoldTypes(e, ancestor)); err != nil {
 			return fmt.Errorf("grant %d or an ancestor %w", e.Grant, err)
 		}
 	}
@@ -92,6 +94,8 @@ func (t *grantTable) applyEntry(e *spec.Entry, position uint64, timestamp int64)
 		t.addGrant(position, e.NewGrant, signer)
 	case spec.KindRevoke, spec.KindRotate:
 		return t.changeGrant(e, signer)
+	case spec.KindHoldRule:
+		return t.startHoldRule(e)
 	}
 	return nil
 }

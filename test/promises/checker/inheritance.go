@@ -11,6 +11,7 @@ import (
 type grantImport struct {
 	*grantTable
 	bySourcePosition map[uint64]*grant
+	portPositions    map[uint64]uint64
 }
 
 func (t *grantTable) applyInherit(inherit *spec.Inherit, position uint64) error {
@@ -19,7 +20,7 @@ func (t *grantTable) applyInherit(inherit *spec.Inherit, position uint64) error 
 	}
 	switch {
 	case inherit.Part == spec.PartStart:
-		t.imported = &grantImport{newGrantTable(), map[uint64]*grant{}}
+		t.imported = &grantImport{newGrantTable(), map[uint64]*grant{}, map[uint64]uint64{}}
 	case inherit.Part == spec.PartRecord:
 		return t.imported.applyRecord(inherit, position)
 	case inherit.FactType == spec.FactTracksKeys:
@@ -53,12 +54,16 @@ func (i *grantImport) applyRecord(inherit *spec.Inherit, position uint64) error 
 		if signer := i.grants[record.Grant]; signer != nil {
 			signer.sequences[record.Stream] = record.Sequence - 1 // An import omits the stream's other entries.
 		}
+		for index, named := range record.NamedGrants {
+			record.NamedGrants[index] = i.portPositions[named] // It is 0 for a grant that is not imported.
+		}
 		if err := i.applyEntry(record, position, inherit.Timestamp); err != nil {
 			return err
 		}
 	}
 	if created := i.grants[position]; created != nil {
 		i.bySourcePosition[inherit.SourcePosition], created.isRevokedAtOpening = created, inherit.IsRevoked
+		i.portPositions[inherit.SourcePosition] = position
 	}
 	return nil
 }

@@ -130,7 +130,7 @@ func (c *shardChecker) replayLog() {
 			if err := grants.applyEntry(entries[index], position, record.Timestamp); err != nil {
 				c.reportViolation(Authority, "position %d: %v", position, err)
 			}
-			c.applyEntry(entries[index], position, record.Timestamp)
+			c.applyEntry(entries[index], position, record.Timestamp, grants.isDeniedHolds(grants.grants[entries[index].Grant]))
 		}
 		signatureChecks.Go(func() error { c.checkSignatures(entries, firstPosition); return nil })
 	}
@@ -148,11 +148,11 @@ func (c *shardChecker) checkSignatures(entries []*spec.Entry, firstPosition uint
 	}
 }
 
-func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int64) {
+func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int64, isDeniedHolds bool) {
 	l := &c.log
 	switch e.Kind {
 	case spec.KindEvents:
-		c.applyEvents(e.Events, position, timestamp)
+		c.applyEvents(e.Events, position, timestamp, isDeniedHolds)
 	case spec.KindTombstone:
 		l.applyTombstone(e.Targets, position)
 	case spec.KindCheckpoint:
@@ -168,7 +168,7 @@ func (c *shardChecker) applyEntry(e *spec.Entry, position uint64, timestamp int6
 	})
 }
 
-func (c *shardChecker) applyEvents(events []spec.Event, position uint64, timestamp int64) {
+func (c *shardChecker) applyEvents(events []spec.Event, position uint64, timestamp int64, isDeniedHolds bool) {
 	if len(events) == 0 {
 		return
 	}
@@ -196,7 +196,7 @@ func (c *shardChecker) applyEvents(events []spec.Event, position uint64, timesta
 		l.events = append(l.events, logEvent{
 			appendID: id, Address: history.Address{Position: position, Index: index}, keyHash: event.KeyHash, stubErasedBy: event.ErasedBy,
 		})
-		key.retention.applyEvent(event.Type, timestamp)
+		key.retention.applyEvent(event.Type, timestamp, isDeniedHolds)
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	KindEpoch     = 14
 	KindTrackKeys = 15
 	KindBackfill  = 16
+	KindHoldRule  = 17
 )
 
 // The permission bits that entries need.
@@ -43,6 +44,7 @@ const (
 	PermissionErase     = 8
 	PermissionAttest    = 16
 	PermissionConfigure = 32
+	PermissionHold      = 64
 )
 
 // Event is a body, or a stub if ErasedBy is not 0.
@@ -63,7 +65,7 @@ type Target struct {
 // Grant holds the fields of a grant that decide whether it authorizes an entry.
 type Grant struct {
 	Key          PublicKey
-	Permissions  byte
+	Permissions  uint64
 	TypePrefixes []string
 	ExpiresAt    int64
 }
@@ -91,9 +93,11 @@ type Entry struct {
 	// RootThreshold and RootKeys belong to a genesis, or to a rotation of grant 0.
 	RootThreshold int
 	RootKeys      []PublicKey
-	// HasPredecessor and ProvesFacts belong to a genesis.
-	HasPredecessor, ProvesFacts bool
-	Inherit                     *Inherit
+	// HasPredecessor, ProvesFacts and HasHoldRule belong to a genesis.
+	HasPredecessor, ProvesFacts, HasHoldRule bool
+	// NamedGrants belong to a hold rule. Those of an inherited one are the predecessor's.
+	NamedGrants []uint64
+	Inherit     *Inherit
 
 	Digest        Hash
 	Signatures    []Signature
@@ -201,6 +205,10 @@ func (e *Entry) readFields(r *reader) {
 		r.readFixed(32 + 16) // scope and nonce
 	case KindReinstate:
 		r.readFixed(32) // digest
+	case KindHoldRule:
+		for range r.readCount() {
+			e.NamedGrants = append(e.NamedGrants, r.readVarint())
+		}
 	case KindTrackKeys:
 	case KindBackfill:
 		for range r.readCount() {
@@ -247,7 +255,9 @@ func (e *Entry) readRoots(r *reader) {
 func (e *Entry) readGrant(r *reader) {
 	e.NewGrant.Key = PublicKey(r.readFixed(32))
 	r.readBytes() // subject
-	e.NewGrant.Permissions = r.readByte()
+	if e.NewGrant.Permissions = uint64(r.readByte()); e.NewGrant.Permissions == 0 {
+		e.NewGrant.Permissions = r.readVarint()
+	}
 	for range r.readCount() {
 		e.NewGrant.TypePrefixes = append(e.NewGrant.TypePrefixes, string(r.readBytes()))
 	}

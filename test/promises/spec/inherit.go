@@ -7,6 +7,7 @@ const (
 	PartFact
 	PartEnd
 	PartState
+	partEndWithHoldRule
 )
 
 // The types of fact that the checker models.
@@ -28,14 +29,16 @@ type Inherit struct {
 	FormerKeys []PublicKey
 }
 
-// readPredecessor reads the changes of a genesis. Outside a registry, they name a predecessor or require proved facts.
+// readPredecessor reads the changes of a genesis. Outside a registry, they name a predecessor, start the hold rule or require proved facts.
 func (e *Entry) readPredecessor(r *reader) {
-	const predecessorType, provedFactsType = 14, 17
+	const predecessorType, provedFactsType, holdRuleType = 14, 17, 18
 	for index := range r.readCount() {
 		switch changeType := r.readByte(); {
 		case changeType == predecessorType && index == 0:
 			r.readFixed(32)
 			e.HasPredecessor = true
+		case changeType == holdRuleType && !e.HasHoldRule && !e.ProvesFacts:
+			e.HasHoldRule = true
 		case changeType == provedFactsType && !e.ProvesFacts:
 			e.ProvesFacts = true
 		default:
@@ -72,6 +75,10 @@ func readInherit(r *reader) *Inherit {
 		inherit.readFact(&reader{data: r.readBytes()})
 	case PartState:
 		r.readBytes()
+	case partEndWithHoldRule:
+		r.readVarint() // index of the hold rule
+		inherit.Part = PartEnd
+		fallthrough
 	case PartEnd:
 		r.readVarint() // split position
 		r.readVarint() // epoch number

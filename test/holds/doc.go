@@ -1,0 +1,2 @@
+// Package holds tests the permission hold on real processes.
+package holds
