@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -128,24 +127,20 @@ type signedCondition struct {
 	countryPosition uint64
 	// erasure replaces lastPosition for a tombstone. One that other keys have signed has no fallback.
 	erasure *entry.ErasureCondition
-	// holdKeys are those of a tombstone, which may have them without erasure. It then has no condition.
-	holdKeys [][]byte
 	// omitsFallback makes a failure append nothing, and gives it entry.CodeUnsafeChange.
 	omitsFallback bool
 }
 
 func (c *signedCondition) hasFallback() bool {
-	return c.erasure == nil && c.holdKeys == nil && !c.omitsFallback || c.fallbackDigest != entry.Hash{}
+	return c.erasure == nil && !c.omitsFallback || c.fallbackDigest != entry.Hash{}
 }
 
 func (c *signedCondition) encodeInto(message *api.ConditionalEntry) {
 	if c.hasFallback() {
 		message.FallbackSignature = c.fallbackSignature.Value[:]
 	}
-	if message.HoldKeys = c.holdKeys; c.erasure == nil {
-		if c.holdKeys == nil {
-			message.IfLastPosition = &c.lastPosition
-		}
+	if c.erasure == nil {
+		message.IfLastPosition = &c.lastPosition
 		return
 	}
 	message.IfUnchangedSince = max(c.erasure.Position, entry.GenesisPosition)
@@ -159,16 +154,6 @@ func signCondition(shardID entry.Hash, signer *entry.Signer, conditional *entry.
 	fallback := conditional.DeriveFallback()
 	digest := fallback.Sign(shardID, signer)
 	return &signedCondition{lastPosition: lastPosition, fallbackSignature: fallback.Signatures[0], fallbackDigest: digest}
-}
-
-// addHoldKeys returns condition, which may be nil, with the HoldKeys of content.
-func addHoldKeys(condition *signedCondition, content *entry.Entry) *signedCondition {
-	if content.Tombstone == nil || len(content.Tombstone.HoldKeys) == 0 {
-		return condition
-	}
-	condition = cmp.Or(condition, &signedCondition{})
-	condition.holdKeys = content.Tombstone.HoldKeys
-	return condition
 }
 
 // signedEntry is an encoded entry, and its condition or nil.

@@ -118,6 +118,9 @@ func (c *Client) PlanErasureWithHolds(ctx context.Context, shard entry.ShardName
 	}
 	targets := make([]entry.Target, len(keys))
 	for i, key := range keys {
+		if err := checkNotAliasKey(string(key)); err != nil {
+			return nil, err
+		}
 		targets[i].KeyHash = entry.HashKey(shardID, key)
 	}
 	return c.planTombstones(ctx, shard, removable, targets)
@@ -148,13 +151,10 @@ func (c *Client) PlanEventErasure(ctx context.Context, shard entry.ShardName, po
 	if err != nil {
 		return nil, err
 	}
-	key := record.Entry.Events[index].Key
-	targets := ListEventTargets(shardID, &record, index, key)
-	tombstones, err := c.planTombstones(ctx, shard, removable, targets)
-	if len(targets) > 1 {
-		setHoldKeys(tombstones, map[entry.Target][]byte{targets[1]: key})
+	if err := checkNotAlias(shardID, &record, index); err != nil {
+		return nil, err
 	}
-	return tombstones, err
+	return c.planTombstones(ctx, shard, removable, []entry.Target{{KeyHash: record.Entry.Events[index].KeyHash, Position: position, Index: index}})
 }
 
 func (c *Client) planTombstones(ctx context.Context, shard entry.ShardName, removable RemovableHolds, targets []entry.Target) ([]entry.Entry, error) {

@@ -26,7 +26,7 @@ func (h *holdCheck) newTombstones(ctx context.Context, shard entry.ShardName, ta
 		condition, err := h.newCondition(ctx, shard, part, position, report)
 		if err != nil {
 			return nil, err
-		} else if halves := splitTargets(part, getHalfSize(part)); isFullCondition(condition) && len(halves) > 1 {
+		} else if halves := splitTargets(part, (len(part)+1)/2); isFullCondition(condition) && len(halves) > 1 {
 			parts = slices.Replace(parts, 0, 1, halves...)
 			continue
 		} else if isFullCondition(condition) && !h.checksAgain {
@@ -54,15 +54,6 @@ func splitTargets(targets []entry.Target, size int) (parts [][]entry.Target) {
 		parts, targets = append(parts, targets[:end:end]), targets[end:]
 	}
 	return parts
-}
-
-// getHalfSize returns the size of the first half of targets. It keeps the two results of ListEventTargets in one half.
-func getHalfSize(targets []entry.Target) int {
-	size := (len(targets) + 1) / 2
-	if hasHoldReference(targets) {
-		size += size % 2
-	}
-	return size
 }
 
 // newCondition returns the condition that no key which decides the holds of targets has an event in shard after position.

@@ -68,35 +68,31 @@ func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events 
 		}
 		eventsByPosition[event.Position] = append(eventsByPosition[event.Position], event)
 	}
-	positions, holdKeys := slices.Sorted(maps.Keys(eventsByPosition)), map[entry.Target][]byte{}
+	positions := slices.Sorted(maps.Keys(eventsByPosition))
 	for record, err := range c.StreamRecords(ctx, shard, positions) {
 		if err != nil {
 			return ErasurePlan{}, err
 		}
 		for _, event := range eventsByPosition[record.Position] {
 			target, err := resolveTarget(event, &record)
+			if err == nil {
+				err = checkNotAlias(shardID, &record, target.Index)
+			}
 			if err != nil {
 				return ErasurePlan{}, err
 			}
 			if _, isListed := s.matchIndexes[target]; !isListed {
-				key := cmp.Or(string(record.Entry.Events[target.Index].Key), event.Key)
-				match := ErasureMatch{target: target, holdReferences: ListEventTargets(shardID, &record, target.Index, []byte(key))[1:]}
-				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, match)
-				for _, reference := range match.holdReferences {
-					holdKeys[reference] = []byte(key)
-				}
+				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, ErasureMatch{target: target})
 			}
 		}
 	}
 	err = s.scanPositions(ctx, positions)
 	sortEventMatches(s.matches)
-	plan := s.buildPlan()
-	plan.holdKeys = holdKeys
-	return plan, err
+	return s.buildPlan(), err
 }
 
-// sortEventMatches orders matches for splitTargets. Those with a hold reference are first: at even indexes, no pair of targets spans two tombstones.
-// The packings and unpackings follow, adjacent for each key, and so precede its other events if those fill a tombstone.
+// sortEventMatches orders matches for splitTargets.
+// The packings and unpackings are first, adjacent for each key, and so precede its other events if those fill a tombstone.
 func sortEventMatches(matches []ErasureMatch) {
 	packingRanks := map[entry.KeyHash]int{}
 	for _, match := range matches {
@@ -110,9 +106,7 @@ func sortEventMatches(matches []ErasureMatch) {
 		}
 		return len(matches) + 1
 	}
-	slices.SortStableFunc(matches, func(a, b ErasureMatch) int {
-		return cmp.Or(len(b.holdReferences)-len(a.holdReferences), getRank(a)-getRank(b))
-	})
+	slices.SortStableFunc(matches, func(a, b ErasureMatch) int { return getRank(a) - getRank(b) })
 }
 
 // resolveTarget returns the event of record that reference names, if it agrees with all that reference says about it.

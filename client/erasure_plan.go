@@ -24,8 +24,6 @@ type ErasureMatch struct {
 	ChangesPacking bool `json:"changes_packing,omitempty"`
 	target         entry.Target
 	id             spellingID
-	// holdReferences has the result of ListEventTargets that follows target, if any.
-	holdReferences []entry.Target
 	// mayAffectHolds reports that mayAffectHolds is true of a covered event.
 	mayAffectHolds bool
 }
@@ -53,13 +51,13 @@ type ErasurePlan struct {
 	// SearchErr is why the events could not be counted, such as a missing read permission.
 	// Targets then covers every key.
 	SearchErr error
-	// SpellingErr is why the replicas were not searched for the keys' unlisted spellings. The plan covers the others.
+	// SpellingErr is why the keys' aliases were not read. The plan covers the others.
 	SpellingErr error
 	// searchedPosition is the last position that the other fields reflect.
 	searchedPosition uint64
-	// holdKeys maps each hold reference in Targets to the stored key of its event.
-	holdKeys map[entry.Target][]byte
-	// Tombstones cover Targets, on the condition that Holds is still complete.
+	// aliasTombstones erase the aliases of the keys.
+	aliasTombstones []entry.Entry
+	// Tombstones cover Targets, on the condition that Holds is still complete. Those for the keys' aliases follow, and must be saved last.
 	Tombstones []entry.Entry
 	// check is shared by the plans of one request. It is nil if the request may remove all holds.
 	check *holdCheck
@@ -67,10 +65,7 @@ type ErasurePlan struct {
 
 // TakeMatches removes and returns the matches of the next targetCount targets.
 func (p *ErasurePlan) TakeMatches(targetCount int) (taken []ErasureMatch) {
-	matchCount := 0
-	for ; targetCount > 0 && matchCount < len(p.Matches); matchCount++ {
-		targetCount -= 1 + len(p.Matches[matchCount].holdReferences)
-	}
+	matchCount := min(targetCount, len(p.Matches))
 	taken, p.Matches = p.Matches[:matchCount], p.Matches[matchCount:]
 	return taken
 }
@@ -109,8 +104,8 @@ func normalizeKeys(keys []string) []string {
 	return links
 }
 
-// planKeys plans the erasure of all events of spellings that were acknowledged before the call.
-func (c *Client) planKeys(ctx context.Context, shard entry.ShardName, spellings spellingList, coversUnmatched bool) (ErasurePlan, error) {
+// planKeys plans the erasure of all events of spellings that were acknowledged before the call, and of the aliases of unlisted.
+func (c *Client) planKeys(ctx context.Context, shard entry.ShardName, spellings spellingList, unlisted []string, coversUnmatched bool) (ErasurePlan, error) {
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
 		return ErasurePlan{}, err
@@ -119,6 +114,7 @@ func (c *Client) planKeys(ctx context.Context, shard entry.ShardName, spellings 
 	if err != nil {
 		plan = ErasurePlan{SearchErr: err}
 	}
+	plan.aliasTombstones = entry.NewTombstones(listAliasTargets(shardID, unlisted))
 	if err != nil || coversUnmatched {
 		plan.Targets = nil
 		for _, key := range spellings.listDistinct() {
@@ -166,7 +162,7 @@ func (c *Client) addAbandonedKeys(ctx context.Context, plan *ErasurePlan, keys [
 		return nil
 	}
 	shardID, err := c.GetShardID(ctx, plan.Shard)
-	for _, key := range newSpellingList(unmatchedKeys).listDistinct() {
+	for _, key := range newSpellingList(unmatchedKeys, state.MayHaveUnlistedSpellings(plan.Shard)).listDistinct() {
 		plan.Targets = append(plan.Targets, entry.Target{KeyHash: entry.HashKey(shardID, key)})
 	}
 	return err

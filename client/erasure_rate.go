@@ -69,7 +69,6 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 		if erasure := getErasureCondition(content); erasure != nil {
 			signed[index].condition = &signedCondition{erasure: erasure}
 		}
-		signed[index].condition = addHoldKeys(signed[index].condition, content)
 	}
 	submitPart := func(part []signedEntry) []Result {
 		request := submission{client: c, shard: shard, entries: part, isAmbiguous: slices.Repeat([]bool{true}, len(part))}

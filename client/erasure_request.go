@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -46,9 +47,20 @@ func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]Er
 		}
 		return spellings
 	})
-	spellings := newSpellingList(slices.Concat(r.Keys, slices.Concat(unlisted...)))
+	canonical := sync.OnceValue(func() spellingList { return newSpellingList(r.Keys, false) })
+	all := sync.OnceValue(func() spellingList { return newSpellingList(slices.Concat(r.Keys, slices.Concat(unlisted...)), true) })
+	spellings := make([]spellingList, len(covered))
+	for index, shard := range covered {
+		if hadLevel1, err := c.MayHaveUnlistedSpellings(ctx, shard); err != nil {
+			return nil, err
+		} else if hadLevel1 {
+			spellings[index] = all()
+		} else {
+			spellings[index] = canonical()
+		}
+	}
 	for index := len(r.Shards); index < len(covered) && len(r.Keys) > 0 && !r.IsPortOnly; index++ {
-		if err := r.checkPredecessor(ctx, c, covered[index], spellings, spellingErrs[index]); err != nil {
+		if err := r.checkPredecessor(ctx, c, covered[index], spellings[index], spellingErrs[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -56,7 +68,7 @@ func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]Er
 	plans := MapShards(r.Shards, func(shard entry.ShardName) (plan ErasurePlan) {
 		index := slices.Index(r.Shards, shard)
 		if len(r.Keys) > 0 {
-			plan, errs[index] = c.planKeys(ctx, shard, spellings, r.CoversUnmatchedKeys)
+			plan, errs[index] = c.planKeys(ctx, shard, spellings[index], unlisted[index], r.CoversUnmatchedKeys)
 			if errs[index] == nil {
 				plan.Shard = shard
 				spellingErrs[index] = cmp.Or(spellingErrs[index], c.addAbandonedKeys(ctx, &plan, r.Keys, r.CoversUnmatchedKeys))
@@ -79,6 +91,9 @@ func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]Er
 func (r *ErasureRequest) checkKeys() error {
 	var isNamed map[string]bool
 	for _, key := range r.Keys {
+		if err := checkNotAliasKey(key); err != nil {
+			return err
+		}
 		err := epcis.CheckQueryKey(key)
 		if err == nil {
 			continue
@@ -102,10 +117,16 @@ func (c *Client) AppendErasure(ctx context.Context, plan *ErasurePlan) []Tombsto
 	return slices.Concat(c.appendPlan(ctx, plan)...)
 }
 
+// appendPlan erases the aliases only once all other tombstones are saved, so that a repeated erasure still finds each remaining spelling.
 func (c *Client) appendPlan(ctx context.Context, plan *ErasurePlan) [][]TombstoneResult {
-	return c.appendTombstoneParts(ctx, plan.Shard, plan.Tombstones, plan.check, func(targets []entry.Target) ([]entry.Entry, error) {
+	keyTombstones := plan.Tombstones[:len(plan.Tombstones)-len(plan.aliasTombstones)]
+	parts := c.appendTombstoneParts(ctx, plan.Shard, keyTombstones, plan.check, func(targets []entry.Target) ([]entry.Entry, error) {
 		return plan.check.planTombstones(ctx, plan.Shard, targets)
 	})
+	if len(plan.aliasTombstones) == 0 || slices.ContainsFunc(slices.Concat(parts...), func(part TombstoneResult) bool { return part.Outcome != Saved }) {
+		return parts
+	}
+	return append(parts, c.appendTombstoneParts(ctx, plan.Shard, plan.aliasTombstones, nil, nil)...)
 }
 
 // checkPredecessor fails if a country's shard, which the request does not name, may have events of its keys.
@@ -166,7 +187,7 @@ func addHolds(ctx context.Context, check *holdCheck, plans []ErasurePlan) error 
 		} else {
 			plan.check = check
 		}
-		setHoldKeys(plan.Tombstones, plan.holdKeys)
+		plan.Tombstones = append(plan.Tombstones, plan.aliasTombstones...)
 	}
 	return nil
 }

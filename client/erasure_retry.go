@@ -101,10 +101,10 @@ func (r *tombstoneRetrier) retryTombstone(ctx context.Context, tombstone *entry.
 		return []TombstoneResult{result}
 	}
 	if shouldBisect {
-		partSize = getHalfSize(tombstone.Targets)
+		partSize = (partSize + 1) / 2
 	}
 	for _, targets := range splitTargets(tombstone.Targets, partSize) {
-		part := &entry.Tombstone{Targets: targets, Condition: tombstone.Condition, HoldKeys: tombstone.HoldKeys}
+		part := &entry.Tombstone{Targets: targets, Condition: tombstone.Condition}
 		r.waitToSend(ctx, part)
 		hasTargetEvent, err := r.renewCondition(ctx, part, len(targets) < len(tombstone.Targets))
 		// A container's events cause no bisection: they can fail every part, down to single targets.

@@ -183,7 +183,7 @@ func (s *erasureScanner) buildPlan() ErasurePlan {
 	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, searchedPosition: s.lastPosition}
 	plan.Copies, plan.PossibleCopies = s.listCopies()
 	for index := range s.matches {
-		plan.Targets = append(append(plan.Targets, s.matches[index].target), s.matches[index].holdReferences...)
+		plan.Targets = append(plan.Targets, s.matches[index].target)
 	}
 	return plan
 }

@@ -9,14 +9,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
 // keysPerPart is the number of keys whose spellings one goroutine lists or hashes.
 const keysPerPart = 1 << 14
 
-// spellingList holds every spelling of some keys, with repetitions. A million GS1 keys have 8 million,
+// spellingList holds every spelling of some keys, with repetitions. A million GS1 keys can have 8 million,
 // so they lie in a few buffers that the garbage collector need not scan.
 type spellingList struct {
 	// parts hold spellings with length prefixes.
@@ -43,15 +43,15 @@ func visitInParallel(count int, visit func(index int)) {
 	_ = group.Wait() // No call fails.
 }
 
-// newSpellingList returns the spellings of keys.
-func newSpellingList(keys []string) spellingList {
+// newSpellingList returns the results of spelling.ListDerived for keys.
+func newSpellingList(keys []string, hadLevel1 bool) spellingList {
 	keyParts := slices.Collect(slices.Chunk(keys, keysPerPart))
 	parts := make([][]byte, len(keyParts))
 	visitInParallel(len(parts), func(index int) {
 		var part []byte
 		for _, key := range keyParts[index] {
-			for _, spelling := range epcis.ListSpellings(key) {
-				part = codec.AppendBytes(part, spelling)
+			for _, derived := range spelling.ListDerived(key, hadLevel1) {
+				part = codec.AppendBytes(part, derived)
 			}
 		}
 		parts[index] = part

@@ -17,7 +17,7 @@ func TestEverySpellingIsListedOnce(t *testing.T) {
 	expected = slices.Compact(slices.Sorted(slices.Values(expected)))
 	for firstIndex := range keys {
 		var actual []string
-		for _, spelling := range newSpellingList(slices.Concat(keys[firstIndex:], keys)).listDistinct() {
+		for _, spelling := range newSpellingList(slices.Concat(keys[firstIndex:], keys), true).listDistinct() {
 			actual = append(actual, string(spelling))
 		}
 		if slices.Sort(actual); !slices.Equal(actual, expected) {
@@ -31,7 +31,7 @@ func TestSpellingsOfSeveralPartsKeepTheOrderOfTheKeys(t *testing.T) {
 	for index := range keys {
 		keys[index] = strconv.Itoa(index)
 	}
-	actual := newSpellingList(append(keys, "0")).listDistinct()
+	actual := newSpellingList(append(keys, "0"), false).listDistinct()
 	if !slices.EqualFunc(actual, keys, func(spelling []byte, key string) bool { return string(spelling) == key }) {
 		t.Errorf("got %d spellings, expected the %d keys in order", len(actual), len(keys))
 	}

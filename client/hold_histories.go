@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -132,27 +133,25 @@ func (h *holdHistories) readShipments(ctx context.Context, shards []entry.ShardN
 		if err != nil {
 			return err
 		}
-		mayHaveSpellings, err := h.reader.MayHaveUnlistedSpellings(ctx, shard)
+		hadLevel1, err := h.reader.MayHaveUnlistedSpellings(ctx, shard)
 		if err != nil {
 			return err
 		}
 		position := positions[shard]
 		stale := slices.DeleteFunc(slices.Clone(links), func(link string) bool { return h.linkPositions[rules.RowAddress{Shard: shard, Key: link}] >= position })
 		for part := range slices.Chunk(stale, maxSearchRequests*proof.MaxSelectorKeys) {
+			unlisted, err := h.reader.FindUnlistedSpellings(ctx, shard, part, Query{})
+			if err != nil {
+				return err
+			}
 			var requests []rowRequest
-			if mayHaveSpellings {
-				if requests, err = h.reader.findUnlistedRows(ctx, shard, part, position); err != nil {
-					return err
-				}
+			for _, stored := range unlisted {
+				requests = append(requests, rowRequest{keyHash: entry.HashKey(shardID, []byte(stored)), key: stored})
 			}
 			for _, link := range part {
-				// A shard that has never existed at entry.FeatureLevelInitial has only canonical keys.
-				address, spellings := rules.RowAddress{Shard: shard, Key: link}, []string{link}
-				if mayHaveSpellings {
-					spellings = epcis.ListSpellings(link)
-				}
-				for _, spelling := range spellings {
-					requests = append(requests, rowRequest{entry.HashKey(shardID, []byte(spelling)), spelling, h.linkPositions[address]})
+				address := rules.RowAddress{Shard: shard, Key: link}
+				for _, derived := range spelling.ListDerived(link, hadLevel1) {
+					requests = append(requests, rowRequest{entry.HashKey(shardID, []byte(derived)), derived, h.linkPositions[address]})
 				}
 				h.linkPositions[address] = position
 			}
@@ -252,68 +251,3 @@ func newRuleEvent(event *entry.Event) rules.Event {
 }
 
 func mayAffectHolds(event *entry.Event) bool { return rules.MayAffectHolds(new(newRuleEvent(event))) }
-
-// findUnlistedRows returns a request for each unlisted spelling of links, and for each erased one that has opened a hold.
-func (c *Client) findUnlistedRows(ctx context.Context, shard entry.ShardName, links []string, position uint64) (requests []rowRequest, _ error) {
-	links = slices.DeleteFunc(slices.Clone(links), func(link string) bool { return !epcis.HasUnlistedSpellings(link) })
-	references, err := c.FindHoldReferences(ctx, shard, links)
-	if err != nil {
-		return nil, err
-	}
-	for link, targets := range references {
-		for _, target := range targets {
-			requests = append(requests, rowRequest{keyHash: target.KeyHash, key: link})
-		}
-	}
-	for part := range slices.Chunk(links, proof.MaxSelectorKeys) {
-		found, err := c.searchUnlistedRows(ctx, shard, part, Query{To: position})
-		if requests = append(requests, found...); err != nil {
-			return nil, err
-		}
-	}
-	return requests, nil
-}
-
-func isErasedHold(event *entry.Event) bool {
-	_, change := rules.ParseHoldType(event.Type)
-	return event.IsStub() && change == rules.HoldOpened
-}
-
-// searchUnlistedRows is findUnlistedRows by the replicas' postings. A stub names no key, so it bisects links for each erased hold.
-func (c *Client) searchUnlistedRows(ctx context.Context, shard entry.ShardName, links []string, bounds Query) (requests []rowRequest, _ error) {
-	for positions, err := range c.FindUnlistedPositions(ctx, shard, links, bounds) {
-		if err != nil {
-			return nil, err
-		}
-		for record, err := range c.StreamRecords(ctx, shard, positions) {
-			if err != nil {
-				return nil, err
-			} else if record.Rejected != nil {
-				continue
-			}
-			if len(links) > 1 && slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return isErasedHold(&event) }) {
-				for half := range slices.Chunk(links, (len(links)+1)/2) {
-					found, err := c.searchUnlistedRows(ctx, shard, half, Query{From: record.Position, To: record.Position})
-					if requests = append(requests, found...); err != nil {
-						return nil, err
-					}
-				}
-				continue
-			}
-			for index := range record.Entry.Events {
-				event := &record.Entry.Events[index]
-				link, isMatch := epcis.NormalizeUnlisted(event.Key)
-				if isErasedHold(event) {
-					link = links[0]
-					if isMatch, err = c.IsErasedHoldOf(ctx, shard, link, &record, index); err != nil {
-						return nil, err
-					}
-				}
-				if isMatch && slices.Contains(links, link) {
-					requests = append(requests, rowRequest{keyHash: event.KeyHash, key: link})
-				}
-			}
-		}
-	}
-	return requests, nil
-}

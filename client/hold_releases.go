@@ -60,7 +60,7 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 	}
 	// openings are the entries that opened the hold since its shard's last release.
 	keyHash, openings := entry.HashKey(shardID, []byte(hold.Key)), []rules.Hold{hold}
-	for event, err := range c.ReadMergedHistory(ctx, map[entry.ShardName]Query{hold.Shard: holdQuery}, hold.Key) {
+	for event, err := range readDerivedHistory(ctx, c, hold.Shard, holdQuery, hold.Key) {
 		if err != nil {
 			return hold, true, err
 		}
@@ -119,7 +119,7 @@ func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, 
 func (c *Client) listReleasedCutoffs(ctx context.Context, bounds map[entry.ShardName]Query, cutoffs map[entry.ShardName]portCutoff, hold rules.Hold) ([]portCutoff, error) {
 	var released []portCutoff
 	for port, cutoff := range cutoffs {
-		for event, err := range c.ReadMergedHistory(ctx, map[entry.ShardName]Query{port: bounds[port]}, hold.Key) {
+		for event, err := range readDerivedHistory(ctx, c, port, bounds[port], hold.Key) {
 			if err != nil {
 				return nil, err
 			}
@@ -138,17 +138,11 @@ func (c *Client) findOtherSpellingPosition(ctx context.Context, query Query, hol
 	for _, spelling := range epcis.ListSpellings(hold.Key)[1:] {
 		query.Keys = append(query.Keys, []byte(spelling))
 	}
-	if len(query.Keys) == 0 {
-		return 0, nil
+	if hadLevel1, err := c.MayHaveUnlistedSpellings(ctx, hold.Shard); err != nil || !hadLevel1 || len(query.Keys) == 0 {
+		return 0, err
 	}
-	if hasAllReleases {
-		// Only a spelling whose whole key is erased remains, and only feature level 1 admits one.
-		if mayHaveSpellings, err := c.MayHaveUnlistedSpellings(ctx, hold.Shard); err != nil || !mayHaveSpellings {
-			return 0, err
-		}
-		// One replica's list is enough, since an omitted release only keeps the hold.
-		query.AllowIncomplete = true
-	}
+	// With hasAllReleases, only a spelling whose whole key is erased remains. One replica's list is enough, since an omitted release only keeps the hold.
+	query.AllowIncomplete = query.AllowIncomplete || hasAllReleases
 	for list, err := range c.FindPositions(ctx, hold.Shard, query) {
 		if err != nil {
 			return 0, err

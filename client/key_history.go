@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 // HistoryEvent is the event at Index of a proved record, which has its Subject and Issuers.
@@ -26,12 +25,19 @@ type historyCursor struct {
 // ReadMergedHistory yields the events of every spelling of keys by log time, within the bounds of each
 // shard's query. An error ends the sequence.
 func (c *Client) ReadMergedHistory(ctx context.Context, queries map[entry.ShardName]Query, keys ...string) iter.Seq2[HistoryEvent, error] {
-	var spellings []string
-	for _, key := range keys {
-		spellings = append(spellings, epcis.ListSpellings(key)...)
-	}
-	slices.Sort(spellings)
-	spellings = slices.Compact(spellings)
+	return mergeHistories(ctx, c, queries, func(shard entry.ShardName) ([]string, error) {
+		return findAllSpellings(ctx, c, shard, keys, queries[shard])
+	})
+}
+
+// readDerivedHistory is ReadMergedHistory of one shard that follows no alias, since a release under an unlisted spelling lifts only that spelling's holds.
+func readDerivedHistory(ctx context.Context, c *Client, shard entry.ShardName, query Query, key string) iter.Seq2[HistoryEvent, error] {
+	return mergeHistories(ctx, c, map[entry.ShardName]Query{shard: query}, func(entry.ShardName) ([]string, error) {
+		return listDerivedSpellings(ctx, c, shard, []string{key})
+	})
+}
+
+func mergeHistories(ctx context.Context, c *Client, queries map[entry.ShardName]Query, findSpellings func(entry.ShardName) ([]string, error)) iter.Seq2[HistoryEvent, error] {
 	return func(yield func(HistoryEvent, error) bool) {
 		// cursors is sorted, with the earliest last.
 		var cursors []historyCursor
@@ -48,6 +54,11 @@ func (c *Client) ReadMergedHistory(ctx context.Context, queries map[entry.ShardN
 			return err == nil
 		}
 		for shard, query := range queries {
+			spellings, err := findSpellings(shard)
+			if err != nil {
+				yield(HistoryEvent{}, err)
+				return
+			}
 			for _, spelling := range spellings {
 				query.Key, query.ExactSpelling = []byte(spelling), true
 				getNext, stop := iter.Pull2(c.readKeyEvents(ctx, shard, query))

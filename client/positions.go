@@ -78,7 +78,7 @@ func (c *Client) resolveQuery(ctx context.Context, shard entry.ShardName, query 
 
 func (c *Client) findNextPositions(ctx context.Context, shard entry.ShardName, scope proof.PositionList, limit uint32, allowIncomplete bool) (SignedPositionList, error) {
 	fetch := func(ctx context.Context, endpoint Endpoint) (SignedPositionList, error) {
-		return c.fetchPositions(ctx, endpoint, shard, scope, limit, false)
+		return c.fetchPositions(ctx, endpoint, shard, scope, limit)
 	}
 	if allowIncomplete {
 		return CallReplicas(ctx, c, shard, fetch)
@@ -93,8 +93,8 @@ func (c *Client) findNextPositions(ctx context.Context, shard entry.ShardName, s
 }
 
 // fetchPositions completes list with the answer of endpoint, and verifies that node's signature.
-func (c *Client) fetchPositions(ctx context.Context, endpoint Endpoint, shard entry.ShardName, list proof.PositionList, limit uint32, isUnlisted bool) (SignedPositionList, error) {
-	request := &api.FindPositionsRequest{Shard: string(shard), FromPosition: list.FirstPosition, ToPosition: list.TreeSize, Limit: limit, IsUnlisted: isUnlisted}
+func (c *Client) fetchPositions(ctx context.Context, endpoint Endpoint, shard entry.ShardName, list proof.PositionList, limit uint32) (SignedPositionList, error) {
+	request := &api.FindPositionsRequest{Shard: string(shard), FromPosition: list.FirstPosition, ToPosition: list.TreeSize, Limit: limit}
 	request.Selector = &api.FindPositionsRequest_Kind{Kind: uint32(list.Selector.Kind)}
 	if list.Selector.KeyHash != (entry.KeyHash{}) {
 		request.Selector = &api.FindPositionsRequest_KeyHash{KeyHash: list.Selector.KeyHash[:]}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // maxSearchRequests bounds the responses that one search awaits or holds.
@@ -121,16 +123,29 @@ func splitPositions(positions []uint64, partLength, maxCount int) (parts [][]uin
 	return parts
 }
 
-// GetHistory returns all records that FindRecords yields for the results of epcis.ListSpellings of key.
-func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []byte) ([]Record, error) {
+// GetHistory returns all records that FindRecords yields for the spellings of key in shard.
+func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []byte) (records []Record, _ error) {
 	if err := epcis.CheckQueryKey(string(key)); err != nil {
 		return nil, err
 	}
-	query := Query{Key: key}
-	if spellings := listSpellings(key); len(spellings) > 1 {
-		query = Query{Keys: spellings}
+	spellings, err := findAllSpellings(ctx, c, shard, []string{string(key)}, Query{})
+	if err != nil {
+		return nil, err
+	} else if len(spellings) == 1 {
+		return collectRecords(c.FindRecords(ctx, shard, Query{Key: []byte(spellings[0])}))
 	}
-	return collectRecords(c.FindRecords(ctx, shard, query))
+	for part := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
+		var query Query
+		for _, spelling := range part {
+			query.Keys = append(query.Keys, []byte(spelling))
+		}
+		found, err := collectRecords(c.FindRecords(ctx, shard, query))
+		if records = append(records, found...); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(records, func(a, b Record) int { return cmp.Compare(a.Position, b.Position) })
+	return slices.CompactFunc(records, func(a, b Record) bool { return a.Position == b.Position }), nil
 }
 
 // ListCheckpoints returns the shard's checkpoint entries in order of position, without their states.

@@ -447,7 +447,6 @@ func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEnt
 				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, 0)
 				signed[i].condition.erasure = erasure
 			}
-			signed[i].condition = addHoldKeys(signed[i].condition, &entries[i].Entry)
 		}
 	}
 	if len(entries) < 2*minEntriesPerSigner {

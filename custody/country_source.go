@@ -9,7 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
-	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // countrySource is the Source of one query of several countries. It sends a view a key only if the caller gave it, a view
@@ -123,35 +122,8 @@ func (s *countrySource) searchKeys(ctx context.Context, query *Query, keys []str
 		return nil
 	}
 	spellings, err := findStoredSpellings(ctx, s.log, query, keys)
-	if err != nil {
-		return err
-	}
 	s.addKnownKeys(query.Shard, spellings)
-	// A hold whose event is erased has no spelling; see addKeylessHolds.
-	if mayHaveSpellings, err := s.log.MayHaveUnlistedSpellings(ctx, query.Shard); err != nil || !mayHaveSpellings {
-		return err
-	}
-	var links []string
-	for _, key := range keys {
-		if link := epcis.NormalizeIdentifier(key); epcis.HasUnlistedSpellings(link) {
-			links = append(links, link)
-		}
-	}
-	references, err := s.log.FindHoldReferences(ctx, query.Shard, links)
-	if err != nil {
-		return err
-	}
-	for link, targets := range references {
-		if len(targets) != 0 {
-			s.addKnownKeys(query.Shard, []string{link})
-		}
-	}
-	for part := range slices.Chunk(links, proof.MaxSelectorKeys) {
-		if err := s.searchUnlistedPositions(ctx, query, part); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // listUnsearchedKeys returns the keys for which convertKeys may omit a row at query.MinPosition.
@@ -160,7 +132,7 @@ func (s *countrySource) listUnsearchedKeys(query *Query, keys []string) (unsearc
 	defer s.mutex.Unlock()
 	country := query.Shard.GetCountry()
 	for _, key := range keys {
-		isKnown := s.knownKeys[countryKey{country, key}] || !isUnlistedSpelling(key) && s.knownKeys[countryKey{country, epcis.NormalizeIdentifier(key)}]
+		isKnown := s.knownKeys[countryKey{country, key}] || s.knownKeys[countryKey{country, epcis.NormalizeIdentifier(key)}]
 		if !isKnown && s.searchedPositions[RowAddress{Shard: query.Shard, Key: key}] < query.MinPosition {
 			unsearchedKeys = append(unsearchedKeys, key)
 		}
@@ -174,27 +146,4 @@ func (s *countrySource) recordSearch(query *Query, keys []string) {
 	for _, key := range keys {
 		s.searchedPositions[RowAddress{Shard: query.Shard, Key: key}] = query.MinPosition
 	}
-}
-
-// searchUnlistedPositions makes those of links known that have a posting under an unlisted spelling. It bisects links, since few have one.
-func (s *countrySource) searchUnlistedPositions(ctx context.Context, query *Query, links []string) error {
-	hasPosting := false
-	for _, err := range s.log.FindUnlistedPositions(ctx, query.Shard, links, client.Query{To: query.MinPosition}) {
-		if err != nil {
-			return err
-		}
-		hasPosting = true
-		break
-	}
-	if !hasPosting {
-		return nil
-	}
-	if len(links) == 1 {
-		s.addKnownKeys(query.Shard, links)
-		return nil
-	}
-	if err := s.searchUnlistedPositions(ctx, query, links[:len(links)/2]); err != nil {
-		return err
-	}
-	return s.searchUnlistedPositions(ctx, query, links[len(links)/2:])
 }

@@ -196,5 +196,5 @@ func (s *completeShipment) visitTerms(visit func(term []byte, keyHash entry.KeyH
 // isNeeded reports whether shipment has a row in memory or a child.
 func (h *historyIndex) isNeeded(rows *shardRows, shipment *completeShipment) bool {
 	return len(rows.reader.GetByKeyHash(rows.shard, shipment.keyHashes[0]).Key) != 0 ||
-		len(listAliases(rows.reader, rows.shard, shipment.key)) != 0 || len(h.index.appendListed(nil, h, formatParentTerm(shipment.key))) != 0
+		len(listAliasRows(rows.reader, rows.shard, shipment.key)) != 0 || len(h.index.appendListed(nil, h, formatParentTerm(shipment.key))) != 0
 }

@@ -362,12 +362,9 @@ func (s *holdingsScan) updatePage(rows *shardRows, normalizedKey string, row vie
 	}
 	// The spelling of the last event can change between two pages, so a candidate is paged by its normalized key.
 	if s.listsCandidates {
-		s.updateKey(rows, normalizedKey, normalizedKey, shipment, row)
+		key = normalizedKey
 	}
-	// Another shard may find an expired row under an unlisted spelling only by that spelling.
-	if !s.listsCandidates || key != normalizedKey && isUnlistedSpelling(key) {
-		s.updateKey(rows, key, normalizedKey, shipment, row)
-	}
+	s.updateKey(rows, key, normalizedKey, shipment, row)
 }
 
 // updateKey adds or removes key, a spelling of normalizedKey. It reads row only if shipment is nil.

@@ -35,7 +35,7 @@ type index struct {
 	view.TermIndex
 	oldTerms, newTerms termList
 	aliasCount         int
-	// keylessHoldCount is the number of rows that have an open hold and no key, and so may be unlisted aliases.
+	// keylessHoldCount is the number of rows that have an open hold and no key, which no term lists as aliases.
 	keylessHoldCount int
 	// history is nil until a query needs it.
 	history atomic.Pointer[historyIndex]

@@ -37,6 +37,9 @@ func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key s
 
 // readIndependentRow answers without freezing the shard, for a key with one spelling. position is 0 if the answer depends on more than that key's row.
 func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (_ *Shipment, position uint64, _ error) {
+	if err := view.RequireMigration(ctx, v, shard, minPosition); err != nil {
+		return nil, 0, err
+	}
 	row, err := v.Get(ctx, shard, []byte(key), minPosition)
 	if err != nil || !row.Found {
 		return nil, row.Position, err
@@ -146,10 +149,6 @@ func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, key
 				return []StoredRows{rows.listRows(keys)}, nil
 			})
 		})
-		// Only the answer of GetShipment has holds.
-		if err == nil && options.followsQuantities {
-			err = rows.addKeylessHolds(ctx, v)
-		}
 		if err != nil || !rows.isFromHistory {
 			return merger, rows, err
 		}

@@ -244,10 +244,7 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 		if err != nil {
 			return nil, err
 		}
-		// A row without a key contributes each opening of its holds.
-		if isOpen && !slices.ContainsFunc(open, func(other Hold) bool {
-			return other.Name == hold.Name && other.Key == hold.Key && other.Shard == hold.Shard
-		}) {
+		if isOpen {
 			open = append(open, resolved)
 		}
 	}

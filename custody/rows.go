@@ -2,34 +2,11 @@ package custody
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
-
-// listAliases returns the other spellings of a normalized key that have a row, in ascending order.
-func listAliases(reader *view.Reader, shard entry.ShardName, key string) []string {
-	// GetKeyIndex can wait, and only a Digital Link has aliases that cannot be listed.
-	if !epcis.HasUnlistedSpellings(key) {
-		return slices.DeleteFunc(epcis.ListSpellings(key)[1:], func(alias string) bool { return len(reader.Get(shard, []byte(alias)).Key) == 0 })
-	}
-	getIndex := reader.GetPartialIndex
-	if reader.MayHaveUnlistedSpellings(shard) {
-		getIndex = reader.GetKeyIndex
-	}
-	return listIndexedAliases(reader, shard, getIndex(shard).(*index), key)
-}
-
-func listIndexedAliases(reader *view.Reader, shard entry.ShardName, keyIndex *index, key string) (aliases []string) {
-	for hash := range keyIndex.ListKeyHashes(formatAliasTerm(key)) {
-		aliases = append(aliases, string(reader.GetByKeyHash(shard, hash).Key))
-	}
-	slices.Sort(aliases)
-	return aliases
-}
 
 // shardRows is the rowSource of one shard, frozen at one position.
 type shardRows struct {
@@ -59,7 +36,7 @@ func (r *shardRows) decodeRow(row view.Row) *rules.State {
 
 // mergeAliases returns the merged rows of a normalized key, or nil if it has no alias.
 func (r *shardRows) mergeAliases(key string) *rules.MergedRow {
-	aliases := listAliases(r.reader, r.shard, key)
+	aliases := listAliasRows(r.reader, r.shard, key)
 	if len(aliases) == 0 {
 		return nil
 	}

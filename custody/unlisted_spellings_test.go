@@ -1,10 +1,12 @@
 package custody
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -14,10 +16,23 @@ import (
 )
 
 func TestExpiredRowUnderAnotherHostsLinkCounts(t *testing.T) {
+	for _, otherAliasCount := range []int{0, MaxFactCount} {
+		t.Run(fmt.Sprint(otherAliasCount, " other aliases"), func(t *testing.T) { checkExpiredRowUnderAnotherHostsLink(t, otherAliasCount) })
+	}
+}
+
+func checkExpiredRowUnderAnotherHostsLink(t *testing.T, otherAliasCount int) {
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
 	source := memorysource.NewShard(logtest.NewLog(t))
 	writer := source.Log.AddWriter("writer", entry.PermissionAppend)
 	handOverPosition := writer.AppendEvents(writer.NewEvent("delivered", storedKey, `{"holder":"importer"}`))
+	// The alias row evicts the first alias if there are many. No event under its key makes it expire.
+	alias := spelling.NewAlias(source.Log.ID, storedKey)
+	writer.AppendEvents(writer.NewEvent(alias.Type, string(alias.Key), storedKey), writer.NewEvent(alias.Type, string(alias.Key), storedKey+"?source=gate"))
+	for number := range otherAliasCount {
+		writer.AppendEvents(writer.NewEvent(alias.Type, string(alias.Key), fmt.Sprint(link, "?scan=", number)))
+	}
+	writer.AppendEvents(writer.NewEvent("delivered", string(alias.Key), ""))
 	source.Log.AdvanceClock(2 * day)
 	source.Log.AppendCheckpoint()
 	writer.AppendEvents(writer.NewEvent("scanned", link, `{}`))

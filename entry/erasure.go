@@ -12,8 +12,6 @@ type Tombstone struct {
 	Targets []Target `json:"targets"`
 	// Condition, if not nil, is sent beside the entry. It is neither encoded, signed nor stored.
 	Condition *ErasureCondition `json:"-"`
-	// HoldKeys are the stored keys of the events that Targets has hold references to. They are sent like Condition, and prove those references.
-	HoldKeys [][]byte `json:"-"`
 }
 
 // MaxWatchedKeys limits ErasureCondition.WatchedKeyHashes.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -53,9 +54,9 @@ func TestErasedHoldStaysOpenInRunningAndRestoredViews(t *testing.T) {
 
 func TestReleaseLiftsHoldUnderOtherSpelling(t *testing.T) {
 	t.Parallel()
-	c := viewCluster{harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ViewCount: 1}), t}
-	const link, urn = "https://id.gs1.org/00/195212340000000010", "urn:epc:id:sscc:9521234.1000000001"
-	for _, step := range []struct {
+	c := viewCluster{harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ViewCount: 1}), t}
+	const link, urn = "https://id.gs1.org/01/04012345123456/21/", "urn:epc:id:sgtin:4012345.012345."
+	steps := []struct {
 		key, eventType string
 		expectedHold   bool
 	}{
@@ -65,9 +66,16 @@ func TestReleaseLiftsHoldUnderOtherSpelling(t *testing.T) {
 		{link, "customs_hold.vet", true},
 		{urn, "customs_hold.vet", true},
 		{link, "customs_release.vet", false},
-	} {
-		c.AppendVerbatim("nl/rtm", entry.NewEvent(step.eventType, []byte(step.key), []byte("{}")))
-		if state := c.getShipment(link).State; state.CustomsHold != step.expectedHold {
+	}
+	// The shipment with serial number N gets the steps up to N.
+	for serial := range steps {
+		for _, step := range steps[:serial+1] {
+			c.AppendVerbatim("nl/rtm", entry.NewEvent(step.eventType, fmt.Append(nil, step.key, serial), []byte("{}")))
+		}
+	}
+	c.Migrate()
+	for serial, step := range steps {
+		if state := c.getShipment(fmt.Sprint(link, serial)).State; state.CustomsHold != step.expectedHold {
 			t.Errorf("after %s under %s, customs_hold is %t, expected %t", step.eventType, step.key, state.CustomsHold, step.expectedHold)
 		}
 	}

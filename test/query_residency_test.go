@@ -37,6 +37,9 @@ type residencyFixture struct {
 
 func startResidencyFixture(t *testing.T, level entry.FeatureLevel) residencyFixture {
 	options := devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1, FeatureLevel: level}
+	if level == entry.FeatureLevelInitial {
+		return residencyFixture{harness.StartReleasedCluster(t, options), t}
+	}
 	return residencyFixture{harness.StartCluster(t, options), t}
 }
 
@@ -132,11 +135,13 @@ func TestQueryOfTwoCountriesCoversUnlistedSpellingsWithoutSendingThem(t *testing
 	f := startResidencyFixture(t, entry.FeatureLevelInitial)
 	f.appendPacking("nl/rtm", link, "item", link, "item")
 	position := f.appendEvent("de/ham", "customs_hold", germanSpelling, `{"holder":"depot"}`)
-	f.requireItemCustody("depot", 1)
 	f.appendEvent("nl/rtm", "loaded", dutchSpelling, `{"holder":"carrier"}`)
+	f.Migrate()
+	f.requireItemCustody("carrier", 1)
 	f.requireHoldings("carrier", dutchSpelling, "item")
+	f.requireHoldings("depot")
 
-	// A tombstone without a hold reference leaves only the replica's posting.
+	// Only the alias then names the spelling.
 	target := entry.Target{KeyHash: entry.HashKey(testutil.Must(f.Client.GetShardID(t.Context(), "de/ham")), []byte(germanSpelling)), Position: position}
 	testutil.RequireNoError(t, f.Client.AppendEntries(t.Context(), "de/ham", entry.NewTombstones([]entry.Target{target})...)[0].Err)
 	f.requireItemCustody("carrier", 1)
@@ -155,5 +160,6 @@ func TestQueryOfTwoCountriesFindsAHoldThatOnlyItsReferenceNames(t *testing.T) {
 	replica.Stop()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "storage", "index")))
 	f.MustStart(replica)
+	f.Migrate("--erased-key", "https://id.gs1.org"+path)
 	f.requireItemCustody("", 1)
 }

@@ -138,6 +138,18 @@ func (app *application) auditExport(ctx context.Context, flags auditFlags, optio
 	return app.runRanges(flags.rangeFlags, options, func(options audit.Options) (*audit.Report, error) { return audit.Run(ctx, source, options) })
 }
 
+// auditShard adds the key's aliases in the shard of source to options, and audits that shard.
+func (app *application) auditShard(ctx context.Context, source *audit.ClusterSource, flags auditFlags, options audit.Options) error {
+	if flags.key != "" {
+		unlisted, err := findProvedAliases(ctx, source.Client, []entry.ShardName{source.Shard}, flags.key)
+		if err != nil {
+			return err
+		}
+		options.Filter.Keys = slices.Concat(options.Filter.Keys, unlisted)
+	}
+	return app.runRanges(flags.rangeFlags, options, func(options audit.Options) (*audit.Report, error) { return audit.Run(ctx, source, options) })
+}
+
 // auditShards audits every shard even if one fails, and returns the most severe error.
 func (app *application) auditShards(ctx context.Context, pattern string, flags auditFlags, options audit.Options) error {
 	if flags.trust.path != "" {
@@ -178,7 +190,7 @@ func (app *application) auditShards(ctx context.Context, pattern string, flags a
 	options.MinRangeEntries = minOnlineRangeEntries
 	for _, source := range sources {
 		options.KeptHeads = heads[source.Shard]
-		err := app.runRanges(flags.rangeFlags, options, func(options audit.Options) (*audit.Report, error) { return audit.Run(ctx, source, options) })
+		err := app.auditShard(ctx, source, flags, options)
 		if err != nil && len(sources) > 1 {
 			app.printNotice("%s: %s", source.Shard, describeError(err))
 		}

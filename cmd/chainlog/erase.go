@@ -99,13 +99,6 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 		}
 	}
 	keys := request.Keys
-	if len(keys) > 0 {
-		links, err := app.findOtherHostLinks(ctx, request.Shards, keys)
-		if err != nil {
-			return err
-		}
-		request.Keys = slices.Concat(keys, links)
-	}
 	plans, err := logClient.PlanErasureRequest(ctx, request)
 	if err != nil {
 		return err
@@ -228,7 +221,7 @@ func addErasureReference(r *client.ErasureRequest, reference jsonlines.Reference
 	case reference.Key == "" || len(reference.Key) > entry.MaxKeyBytes:
 		return entry.Errorf(entry.CodeInvalidArgument, "the key has %d bytes; expected 1 to %d", len(reference.Key), entry.MaxKeyBytes)
 	default:
-		// The views' other spellings of such a key would pass the check of PlanErasureRequest.
+		// PlanErasureRequest accepts such a key beside another spelling of the object that it names.
 		if err := epcis.CheckQueryKey(reference.Key); err != nil {
 			return err
 		}

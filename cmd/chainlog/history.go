@@ -1,7 +1,6 @@
 package main
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -52,16 +51,8 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				}
 				queries[shard] = client.Query{To: head.Size, AllowIncomplete: allowIncomplete}
 			}
-			links, err := app.findOtherHostLinks(ctx, covered, []string{key})
-			if err != nil {
-				return err
-			}
-			unlisted, err := app.findUnlistedSpellings(ctx, covered, queries, []string{key})
-			if err != nil {
-				return err
-			}
 			eventCount := 0
-			for event, err := range custody.ReadHistory(ctx, app.logClient, queries, slices.Concat(links, unlisted, []string{key})...) {
+			for event, err := range custody.ReadHistory(ctx, app.logClient, queries, key) {
 				if err != nil {
 					return err
 				}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
@@ -23,7 +24,21 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	// An unconfirmed head could end before an acknowledged event.
 	source.MinPosition = entry.GenesisPosition
 	source.Trust.AllowPortOnly = flags.isPortOnly
-	file, result, err := audit.BuildHistoryProof(ctx, source, listProvedSpellings(flags.key), flags.omitContent)
+	shards := []entry.ShardName{source.Shard}
+	if !flags.isPortOnly {
+		if shards, err = source.Client.AddPredecessors(ctx, shards); err != nil {
+			return err
+		}
+	}
+	unlisted, err := findProvedAliases(ctx, source.Client, shards, flags.key)
+	if err != nil {
+		return err
+	}
+	spellings := append(listProvedSpellings(flags.key), unlisted...)
+	if len(spellings) > verifier.MaxHistoryKeys {
+		return entry.Errorf(entry.CodeLimitExceeded, "the key has %d spellings, and the limit of a proof is %d; use 'chainlog audit --key'", len(spellings), verifier.MaxHistoryKeys)
+	}
+	file, result, err := audit.BuildHistoryProof(ctx, source, spellings, flags.omitContent)
 	if err != nil {
 		return err
 	} else if err := epcis.CheckQueryKey(flags.key); err != nil && len(result.Events) == 0 {
@@ -41,10 +56,30 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	}
 	app.printResult(map[string]any{"shard": file.Shard, "event_count": len(result.Events), "head_size": file.Head.Size, "coverage": result.Coverage, "file": flags.outputPath},
 		"Wrote the proof that key %q has exactly %d events in %s, to %s", flags.key, len(result.Events), describeHistoryRanges(file), flags.outputPath)
+	if flags.omitContent && len(unlisted) != 0 {
+		app.printNotice("the file has only the hashes of the key's spellings, so 'verify --key' needs a further --key for each of %q", unlisted)
+	}
 	if result.Coverage != verifier.CoverageComplete {
 		app.printNotice("%s", describeCoverageGap(file, result.Coverage))
 	}
 	return nil
+}
+
+// findProvedAliases returns the unlisted spellings of key in shards that listProvedSpellings lacks.
+func findProvedAliases(ctx context.Context, logClient *client.Client, shards []entry.ShardName, key string) (spellings [][]byte, _ error) {
+	isListed := map[string]bool{key: true}
+	for index := 0; index < len(shards) && epcis.CheckQueryKey(key) == nil; index++ {
+		unlisted, err := logClient.FindUnlistedSpellings(ctx, shards[index], []string{key}, client.Query{})
+		if err != nil {
+			return nil, fmt.Errorf("find the key's other spellings in %s: %w", shards[index], err)
+		}
+		for _, spelling := range unlisted {
+			if !isListed[spelling] {
+				spellings, isListed[spelling] = append(spellings, []byte(spelling)), true
+			}
+		}
+	}
+	return spellings, nil
 }
 
 func describeHistoryRanges(file *verifier.HistoryFile) string {
@@ -67,16 +102,16 @@ func describeCoverageGap(file *verifier.HistoryFile, coverage verifier.Coverage)
 	}
 }
 
-// verifyHistory checks a file from writeHistoryProof. expectedKey, if not empty, must be its only key, in every spelling.
-func (app *application) verifyHistory(data []byte, trust verifier.Trust, expectedKey string) error {
+// verifyHistory checks a file from writeHistoryProof. expectedKeys, if any, are spellings of its only key.
+func (app *application) verifyHistory(data []byte, trust verifier.Trust, expectedKeys []string) error {
 	var file verifier.HistoryFile
 	result, err := decodeAndVerify(data, &file, trust)
 	if err != nil {
 		return err
 	}
-	if expectedKey != "" {
+	if len(expectedKeys) != 0 {
 		for _, part := range file.ListParts() {
-			if err := checkHistoryKey(part, expectedKey); err != nil {
+			if err := checkHistoryKey(part, expectedKeys[0], expectedKeys[1:]); err != nil {
 				return err
 			}
 		}
@@ -92,21 +127,28 @@ func (app *application) verifyHistory(data []byte, trust verifier.Trust, expecte
 	return nil
 }
 
-// checkHistoryKey fails unless the keys of part, which is verified, are the spellings of expectedKey.
-func checkHistoryKey(part *verifier.HistoryFile, expectedKey string) error {
+// checkHistoryKey fails unless the keys of part, which is verified, are the spellings of expectedKey, and include otherSpellings.
+func checkHistoryKey(part *verifier.HistoryFile, expectedKey string, otherSpellings []string) error {
 	_, shardID, _ := proof.ParseOrigin(part.Head.Origin) // Verify has checked the origin.
 	expectedHashes := map[entry.KeyHash]bool{}
 	for _, spelling := range listKeySpellings(expectedKey) {
 		expectedHashes[entry.HashKey(shardID, spelling)] = true
 	}
-	for _, spelling := range listProvedSpellings(expectedKey) {
+	required := listProvedSpellings(expectedKey)
+	for _, spelling := range otherSpellings {
+		if epcis.NormalizeIdentifier(spelling) != epcis.NormalizeIdentifier(expectedKey) {
+			return newUsageError("--key %q is no spelling of %q", spelling, expectedKey)
+		}
+		required, expectedHashes[entry.HashKey(shardID, []byte(spelling))] = append(required, []byte(spelling)), true
+	}
+	for _, spelling := range required {
 		if !part.HasKey(entry.HashKey(shardID, spelling)) {
 			return entry.Errorf(entry.CodeInvalidProof, "the file does not have the history of key %q in %s", spelling, part.Shard)
 		}
 	}
 	for _, key := range part.Keys {
 		if !expectedHashes[key.KeyHash] && epcis.NormalizeIdentifier(string(key.Key)) != epcis.NormalizeIdentifier(expectedKey) {
-			return entry.Errorf(entry.CodeInvalidProof, "the file also has the history of key hash %s, which is no listed spelling of %q; spell --key as it was given to 'prove'",
+			return entry.Errorf(entry.CodeInvalidProof, "the file also has the history of key hash %s, which is no listed spelling of %q; give --key for each spelling that 'prove' was given or has named",
 				key.KeyHash, expectedKey)
 		}
 	}

@@ -46,12 +46,12 @@ nodes refuse the clients, views and nodes that lack the level with unsupported_v
 
 func (app *application) printUpgradeStatus(status operator.UpgradeStatus) {
 	app.printJSON(status)
-	rows := [][]string{{"NODE", "VERSION", "HIGHEST LEVEL", "RECORDS TO SCAN"}}
+	rows := [][]string{{"NODE", "VERSION", "HIGHEST LEVEL"}}
 	for _, node := range slices.Concat(status.Nodes, status.Witnesses) {
 		if node.IsReachable {
-			rows = append(rows, []string{node.Name, cmp.Or(node.Version, "not reported"), fmt.Sprint(node.MaxFeatureLevel), fmt.Sprint(node.UnscannedCount)})
+			rows = append(rows, []string{node.Name, cmp.Or(node.Version, "not reported"), fmt.Sprint(node.MaxFeatureLevel)})
 		} else {
-			rows = append(rows, []string{node.Name, operator.StateUnreachable, "-", "-"})
+			rows = append(rows, []string{node.Name, operator.StateUnreachable, "-"})
 		}
 	}
 	app.printTable(rows)

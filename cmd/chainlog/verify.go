@@ -22,7 +22,7 @@ const maxEvidenceBytes = 256 << 20
 type verifyFlags struct {
 	trust       trustFlags
 	receiptPath string
-	key         string
+	keys        []string
 	isPortOnly  bool
 
 	allowsUnprovedSigner bool
@@ -48,7 +48,7 @@ cluster's signed heads. To check one offline, pass it as --receipt with the proo
 	}
 	command.Flags().StringVar(&flags.trust.path, "trust", "", "trust `FILE` (default: the configuration's)")
 	command.Flags().StringVar(&flags.receiptPath, "receipt", "", "also check that the proof matches a receipt in this `FILE`")
-	command.Flags().StringVar(&flags.key, "key", "", "also check that FILE is the history of this event `KEY`")
+	command.Flags().StringArrayVar(&flags.keys, "key", nil, "also check that FILE is the history of this event `KEY`; repeat it for each spelling that 'prove --omit-content' has named")
 	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "accept a port's history that lacks the earlier events in its country's shard")
 	command.Flags().BoolVar(&flags.allowsUnprovedSigner, "allow-unproved-signer", false, "accept an earlier release's proof of a 'revoke --public-key', which lacks its signer's authority")
 	flags.trust.addWitnessFlags(command.Flags())
@@ -75,7 +75,7 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 	if flags.receiptPath != "" && (isReceipts || first.Format == verifier.FormatFork || first.Format == verifier.FormatHistory) {
 		return newUsageError("--receipt goes with the proof of an entry, and %s is not one", path)
 	}
-	if (flags.key != "" || flags.isPortOnly) && first.Format != verifier.FormatHistory {
+	if (len(flags.keys) != 0 || flags.isPortOnly) && first.Format != verifier.FormatHistory {
 		return newUsageError("--key or --port-only goes with a file from 'chainlog prove --key', and %s is not one", path)
 	}
 	if isReceipts {
@@ -90,7 +90,7 @@ func (app *application) verifyFile(ctx context.Context, path string, flags verif
 		return app.verifyFork(data, trust)
 	case verifier.FormatHistory:
 		trust.AllowPortOnly = flags.isPortOnly
-		return app.verifyHistory(data, trust, flags.key)
+		return app.verifyHistory(data, trust, flags.keys)
 	case verifier.FormatReceipt:
 		return app.verifyReceiptFile(data, trust, flags.receiptPath)
 	}

@@ -8,34 +8,26 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
-// FindLastEvent returns the position of the last entry with an event of any spelling of query.Key, or 0. It reads
+// FindLastEvent returns the position of the last entry with an event of one of spelling.ListConditionKeys of query.Key, or 0. It reads
 // only position lists, which need no object store.
 func FindLastEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
-	listed, err := FindLastListedEvent(ctx, logClient, shard, query)
+	shardID, err := logClient.GetShardID(ctx, shard)
 	if err != nil {
 		return 0, err
 	}
-	var positions []uint64
-	for unlisted, err := range logClient.FindUnlistedPositions(ctx, shard, []string{string(query.Key)}, query) {
-		if err != nil {
-			return 0, err
-		}
-		positions = append(positions, unlisted...)
+	hadLevel1, err := logClient.MayHaveUnlistedSpellings(ctx, shard)
+	if err != nil {
+		return 0, err
 	}
-	slices.Sort(positions)
-	unlisted, err := selectLastEvent(ctx, logClient, shard, positions)
-	return max(listed, unlisted), err
-}
-
-// FindLastListedEvent is FindLastEvent for the spellings of epcis.ListSpellings, on which all replicas agree.
-func FindLastListedEvent(ctx context.Context, logClient *client.Client, shard entry.ShardName, query client.Query) (uint64, error) {
-	if spellings := epcis.ListSpellings(string(query.Key)); len(spellings) > 1 {
+	if keys := spelling.ListConditionKeys(shardID, string(query.Key), hadLevel1); len(keys) == 1 {
+		query.Key = []byte(keys[0])
+	} else {
 		query.Key = nil
-		for _, spelling := range spellings {
-			query.Keys = append(query.Keys, []byte(spelling))
+		for _, key := range keys {
+			query.Keys = append(query.Keys, []byte(key))
 		}
 	}
 	positions, err := listPositions(ctx, logClient, shard, query, math.MaxUint64)

@@ -151,8 +151,3 @@ func (c *Cluster) FindKeyRecords(ctx context.Context, keys [][]byte, to uint64) 
 		}
 	}
 }
-
-// FindUnlistedSpellings implements Source.
-func (c *Cluster) FindUnlistedSpellings(ctx context.Context, keys []string, to uint64) ([]string, error) {
-	return c.Client.FindUnlistedSpellings(ctx, c.Shard, keys, client.Query{To: to})
-}

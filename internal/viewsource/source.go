@@ -43,8 +43,6 @@ type Source interface {
 	// of keys, and the tombstones that name one. Each is proved, and a majority confirms that none is
 	// omitted. keys has 1 to proof.MaxSelectorKeys elements. An error ends the sequence.
 	FindKeyRecords(ctx context.Context, keys [][]byte, to uint64) iter.Seq2[*client.Record, error]
-	// FindUnlistedSpellings is client.Client.FindUnlistedSpellings up to position to.
-	FindUnlistedSpellings(ctx context.Context, keys []string, to uint64) ([]string, error)
 
 	// FindRecords returns the entries of a kind other than events from one position to
 	// another, inclusive. Their signatures are valid; their authority is not checked.

@@ -1,11 +1,9 @@
 package archive
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
@@ -19,7 +17,7 @@ import (
 func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	t.Parallel()
 	store := filepath.Join(t.TempDir(), "store")
-	cluster := harness.StartCluster(t, devcluster.Options{
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{
 		FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
 	appendEvent := func(eventType, key string) uint64 {
@@ -36,6 +34,9 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	cluster.MustRun("", "erase", "nl", "--key", erasedSpelling)
 	evictedHold := openHold(linkPrefix + "evicted")
 	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
+	recentHold, releasedHold := openHold(linkPrefix+"recent"), openHold(linkPrefix+"released")
+	appendEvent("customs_release", "urn:epc:id:sgtin:4012345.012345.released")
+	cluster.Migrate()
 	cluster.MustRun("", "checkpoint", "nl")
 	cluster.MustRun("", "compact", "nl")
 	harness.WaitUntil(t, "the first segment is evicted", func() bool {
@@ -46,8 +47,6 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
 	cluster.MustStart(cluster.Nodes[0])
 
-	recentHold, releasedHold := openHold(linkPrefix+"recent"), openHold(linkPrefix+"released")
-	appendEvent("customs_release", "urn:epc:id:sgtin:4012345.012345.released")
 	for _, hold := range []custody.Hold{recentHold, releasedHold, evictedHold} {
 		_, isOpen, err := custody.ResolveHold(t.Context(), cluster.Client, map[entry.ShardName]client.Query{"nl": {}}, hold)
 		if expected := hold.Key != releasedHold.Key; err != nil || isOpen != expected {
@@ -55,10 +54,7 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err := cluster.Client.FindUnlistedSpellings(ctx, "nl", []string{linkPrefix + "erased"}, client.Query{})
-	testutil.ExpectFailure(t, "cannot read the old records", err)
+	testutil.Must(cluster.Client.FindUnlistedSpellings(t.Context(), "nl", []string{linkPrefix + "erased"}, client.Query{}))
 }
 
 func TestHoldFromBeforeAPortsOpeningResolvesWhileTheStoreIsDown(t *testing.T) {

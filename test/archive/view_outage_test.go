@@ -88,7 +88,11 @@ const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
 // checkStubWhileTheStoreIsDown starts a view from a snapshot in which stubKey, a spelling of linkPrefix+"stub", is a stub with an evicted history.
 func checkStubWhileTheStoreIsDown(t *testing.T, level entry.FeatureLevel, stubKey string) {
 	store := filepath.Join(t.TempDir(), "store")
-	cluster := harness.StartCluster(t, devcluster.Options{
+	startCluster := harness.StartCluster
+	if level == entry.FeatureLevelInitial {
+		startCluster = harness.StartReleasedCluster
+	}
+	cluster := startCluster(t, devcluster.Options{
 		FeatureLevel: level, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1, ObjectStore: "file://" + store, ConfigureNode: func(config *node.Config) { config.LocalHistoryBytes = 1 },
 	})
 	appendHandOver := func(key string) uint64 {
@@ -99,7 +103,7 @@ func checkStubWhileTheStoreIsDown(t *testing.T, level entry.FeatureLevel, stubKe
 	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
 	erasedPosition := appendHandOver(stubKey)
 	if level == entry.FeatureLevelInitial {
-		cluster.MustRun("", "upgrade", "finalize", "nl")
+		cluster.Migrate()
 		testutil.Must(cluster.Client.GetRegistry(t.Context(), "nl"))
 	}
 	cluster.MustRun("", "checkpoint", "nl")
@@ -108,7 +112,7 @@ func checkStubWhileTheStoreIsDown(t *testing.T, level entry.FeatureLevel, stubKe
 		return len(testutil.Must(filepath.Glob(cluster.Nodes[0].DataDirectory+"/storage/shards/nl/*/0000000000000001.records"))) == 0
 	})
 	harness.WaitUntil(t, "a snapshot has the event", func() bool {
-		snapshots, _ := view.ListSnapshots(t.Context(), cluster.Client, "nl", view.SnapshotFilter{MinCheckpoint: erasedPosition})
+		snapshots, _ := view.ListSnapshots(t.Context(), cluster.Client, "nl", view.SnapshotFilter{ViewName: custody.Name, ViewVersion: custody.Version, MinCheckpoint: erasedPosition})
 		return len(snapshots) != 0
 	})
 	cluster.Views[0].Stop()

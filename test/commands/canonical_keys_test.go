@@ -27,7 +27,7 @@ import (
 func TestOnlyCanonicalKeysAreAdmittedAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	const link = "https://id.gs1.org/00/195212340000000010"
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1, ViewCount: 1}), harness.NewContext(t)
+	cluster, ctx := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1, ViewCount: 1}), harness.NewContext(t)
 	canonicalKeys := map[string]string{
 		"urn:epc:id:bic:CSQU3054383": "CSQU3054383", "urn:epc:id:sscc:9521234.1000000001": link,
 		"HTTPS://ID.GS1.ORG/00/195212340000000027": "https://id.gs1.org/00/195212340000000027", "https://brand.example/01/9521234000013?17=270101": "https://id.gs1.org/01/09521234000013",
@@ -37,7 +37,7 @@ func TestOnlyCanonicalKeysAreAdmittedAfterTheUpgrade(t *testing.T) {
 		savedHolds[spelling] = cluster.SignVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(spelling), nil))
 		testutil.RequireNoError(t, cluster.Client.Submit(ctx, "nl/rtm", savedHolds[spelling])[0].Err)
 	}
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.Migrate()
 	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
 	defer writer.Close()
 	for spelling, canonicalKey := range canonicalKeys {
@@ -76,11 +76,11 @@ func TestOnlyCanonicalKeysAreAdmittedAfterTheUpgrade(t *testing.T) {
 func TestLibraryAPIAndCommandsAgree(t *testing.T) {
 	t.Parallel()
 	const urn = "urn:epc:id:sscc:9521234.1000000001"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1, ViewCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1, ViewCount: 1})
 	for _, key := range []string{"held", "released", urn} {
 		cluster.AppendVerbatim("nl", entry.NewEvent("customs_hold", []byte(key), []byte(`{"holder":"carrier"}`)))
 	}
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.Migrate()
 	cluster.MustRun(`{"key":"`+urn+`","type":"customs_release"}`, "append", "nl")
 	cluster.MustRun("", "shard", "create", "nl/ams")
 	position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(`{"key":"released","type":"customs_release"}`, "append", "nl/ams")).Position
@@ -143,7 +143,7 @@ func TestLibraryAPIAndCommandsAgree(t *testing.T) {
 func TestHoldOfAContainerNumberNeedsNoMajority(t *testing.T) {
 	t.Parallel()
 	const heldKey, releasedKey = "CSQU3054383", "MSKU9070323"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ViewCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ViewCount: 1})
 	requireHold := func(key string, expected bool, position uint64) {
 		t.Helper()
 		if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", key, "--min-position", strconv.FormatUint(position, 10))); answer.State.CustomsHold != expected {
@@ -152,6 +152,7 @@ func TestHoldOfAContainerNumberNeedsNoMajority(t *testing.T) {
 	}
 	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(releasedKey), nil))
 	releasePosition := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_release", []byte("urn:epc:id:bic:"+releasedKey), nil))
+	cluster.Migrate()
 	requireHold(releasedKey, false, releasePosition)
 	cluster.MustRun("", "erase", "nl/rtm", "--position", strconv.FormatUint(releasePosition, 10))
 	position := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(heldKey), nil))

@@ -44,39 +44,42 @@ func submitConditionalRelease(t *testing.T, cluster *harness.Cluster, shard entr
 	return nil
 }
 
-func TestConditionAtFeatureLevel1CoversAConcurrentUnlistedSpelling(t *testing.T) {
+func TestConditionCoversAnUnlistedSpellingBeforeAndAfterTheMigration(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
-	cluster.MustRun(`{"key":"other","type":"gate_in","if_last_position":0}`, "append", "nl/rtm")
+	const link = "https://id.gs1.org/401/06141410"
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
 	hold := entry.NewEvent("customs_hold", []byte("HTTPS://ID.GS1.ORG/401/06141410"), nil)
-	testutil.RequireNoError(t, submitConditionalRelease(t, cluster, "nl/rtm", "https://id.gs1.org/401/06141410", 0, hold))
-
-	const line = `{"key":"https://id.gs1.org/401/06141411","type":"customs_release","if_last_position":0}`
-	refusal := harness.DecodeLine[struct{ Code entry.Code }](t, cluster.Run(line, "append", "nl/rtm").RequireExitCode(t, 3))
-	if refusal.Code != entry.CodeUnsupportedVersion {
-		t.Errorf("the code is %q, expected %q", refusal.Code, entry.CodeUnsupportedVersion)
-	}
-	cluster.MustRun("", "upgrade", "finalize", "nl")
-	cluster.MustRun(line, "append", "nl/rtm")
+	testutil.RequireNoError(t, submitConditionalRelease(t, cluster, "nl/rtm", link, 0, hold))
+	cluster.Migrate()
+	testutil.RequireNoError(t, submitConditionalRelease(t, cluster, "nl/rtm", link, 0))
+	cluster.MustRun(`{"key":"https://id.gs1.org/401/06141411","type":"customs_release","if_last_position":0}`, "append", "nl/rtm")
 }
 
-func TestConditionCountsAnUnlistedSpellingThatWasErasedBeforeItsIndex(t *testing.T) {
+func TestConditionCountsAnErasedUnlistedSpelling(t *testing.T) {
 	t.Parallel()
-	const link, storedKey = "https://id.gs1.org/401/06141410", "HTTPS://ID.GS1.ORG/401/06141410"
-	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
-	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("gate_in", []byte(storedKey), nil))
-	cluster.MustRun("", "erase", "nl/rtm", "--key", storedKey)
+	const linkPrefix, storedPrefix = "https://id.gs1.org/401/0614141", "HTTPS://ID.GS1.ORG/401/0614141"
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("gate_in", []byte(storedPrefix+"0"), nil), entry.NewEvent("gate_in", []byte(storedPrefix+"1"), nil))
+	cluster.MustRun("", "erase", "nl/rtm", "--key", storedPrefix+"0")
+	cluster.Migrate()
+	cluster.MustRun("", "erase", "nl/rtm", "--key", storedPrefix+"1")
 	cluster.MustRun("", "compact", "nl/rtm")
-	replica := cluster.Nodes[0]
+	removeIndex(t, cluster, cluster.Nodes[0])
+	checkRefusal := func(serial string) error {
+		if result := cluster.Run(`{"key":"`+linkPrefix+serial+`","type":"gate_in","if_last_position":0}`, "append", "nl/rtm"); result.ExitCode != 3 {
+			return fmt.Errorf("the append has exit code %d", result.ExitCode)
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkRefusal("1"))
+	testutil.ExpectFailure(t, "exit code 0", checkRefusal("0"))
+}
+
+// removeIndex restarts replica without its index, which then lacks every posting of an earlier release's erased spellings.
+func removeIndex(t *testing.T, cluster *harness.Cluster, replica *devcluster.Process) {
 	replica.Stop()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "storage", "index")))
 	cluster.MustStart(replica)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
-	var err error
-	if result := cluster.Run(`{"key":"`+link+`","type":"gate_in","if_last_position":0}`, "append", "nl/rtm"); result.ExitCode != 3 {
-		err = fmt.Errorf("the append has exit code %d", result.ExitCode)
-	}
-	testutil.ExpectFailure(t, "exit code 0", err)
 }
 
 func TestPortsConditionCoversAConcurrentEventOfTheCountryShard(t *testing.T) {
@@ -90,10 +93,10 @@ func TestPortsConditionCoversAConcurrentEventOfTheCountryShard(t *testing.T) {
 	testutil.ExpectFailure(t, "the release is saved", submitConditionalRelease(t, cluster, "nl/ams", "box", portPosition))
 }
 
-func TestGetShowsAHoldThatWasErasedWithoutAReferenceBeforeItsIndex(t *testing.T) {
+func TestMigrationStopsAtAHoldThatWasErasedWithoutAReferenceBeforeItsIndex(t *testing.T) {
 	t.Parallel()
 	const link, storedKey = "https://id.gs1.org/401/06141410", "HTTPS://ID.GS1.ORG/401/06141410"
-	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1, FeatureLevel: entry.FeatureLevelInitial})
 	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("gate_in", []byte(link), nil))
 	target := entry.Target{
 		KeyHash:  entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm")), []byte(storedKey)),
@@ -108,9 +111,14 @@ func TestGetShowsAHoldThatWasErasedWithoutAReferenceBeforeItsIndex(t *testing.T)
 	testutil.RequireNoError(t, checkHold())
 	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", entry.NewTombstones([]entry.Target{target})...)[0].Err)
 	cluster.MustRun("", "compact", "nl/rtm")
-	replica := cluster.Nodes[0]
-	replica.Stop()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "storage", "index")))
-	cluster.MustStart(replica)
-	testutil.ExpectFailure(t, "get omits the open hold", checkHold())
+	removeIndex(t, cluster, cluster.Nodes[0])
+	cluster.SetExecutable(harness.GetExecutable(t))
+	// Nothing ties the stub to the link, so only the stored key identifies it.
+	for _, flags := range [][]string{nil, {"--erased-key", link}} {
+		if result := cluster.Run("", append([]string{"upgrade", "migrate", "nl"}, flags...)...); result.ExitCode == 0 || !strings.Contains(result.Stderr, fmt.Sprint("customs_hold.vet at position ", target.Position)) {
+			t.Fatalf("expected a refusal that names the hold: %s", result)
+		}
+	}
+	cluster.Migrate("--erased-key", storedKey)
+	testutil.RequireNoError(t, checkHold())
 }

@@ -39,10 +39,11 @@ func TestLinkWithAMisplacedQualifierIsRefusedByQueriesAndErasures(t *testing.T) 
 	t.Parallel()
 	const product, otherHost = "https://id.gs1.org/01/09521234000013", "https://brand.example/01/09521234000013"
 	const link, storedLink = otherHost + "?21=S1", otherHost + "?21=S2"
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}), t.Context()
+	cluster, ctx := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}), t.Context()
 	for _, key := range []string{product, otherHost, storedLink} {
 		cluster.AppendVerbatim("nl/rtm", entry.NewEvent("scanned", []byte(key), nil))
 	}
+	cluster.Migrate()
 	for _, arguments := range [][]string{
 		{"get", "nl/rtm", link}, {"holdings", "nl/rtm", link}, {"history", "nl/rtm", link}, {"erase", "nl/rtm", "--key", link}, {"erase", "nl/rtm", "--from-file", "-"},
 		{"prove", "nl/rtm", "--key", link, "--output", filepath.Join(t.TempDir(), "history.json")}, {"audit", "nl/rtm", "--key", link},

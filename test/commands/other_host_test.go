@@ -2,91 +2,99 @@ package commands
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-func TestEventsUnderAnotherHostsDigitalLink(t *testing.T) {
+// findAliasPosition returns the position of the last alias of link.
+func findAliasPosition(t *testing.T, cluster *harness.Cluster, shard entry.ShardName, link string) uint64 {
+	t.Helper()
+	records := testutil.Must(cluster.Client.GetHistory(t.Context(), shard, []byte(spelling.GetAliasKey(testutil.Must(cluster.Client.GetShardID(t.Context(), shard)), link))))
+	if len(records) == 0 {
+		t.Fatalf("%s has no alias in %s", link, shard)
+	}
+	return records[len(records)-1].Position
+}
+
+func TestErasedHoldsUnderAnotherHostsDigitalLink(t *testing.T) {
 	t.Parallel()
-	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1, ViewCount: 1})
-	appendEvent := func(eventType string) uint64 {
-		return cluster.AppendVerbatim("nl/rtm", entry.NewEvent(eventType, []byte(storedKey), []byte(`{}`)))
+	const linkPrefix, storedPrefix = "https://id.gs1.org/01/09521234000013/21/", "https://id.ridgeway.example/01/09521234000013/21/"
+	for _, erasesFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("erases before the migration: ", erasesFirst), func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+			shardID := testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm"))
+			newEvent := func(eventType, key string) entry.Event { return entry.NewEvent(eventType, []byte(key), []byte(`{}`)) }
+			var erasedLines strings.Builder
+			appendToErase := func(events ...entry.Event) {
+				position := cluster.AppendVerbatim("nl/rtm", events...)
+				for index := range events {
+					fmt.Fprintf(&erasedLines, `{"position":%d,"index":%d}`+"\n", position, index)
+				}
+			}
+			expectedHolds := map[string]bool{"held": true, "released": false, "reopened": true, "erasedRelease": false, "neighbor": false, "shared": true, "unreferenced": true, "unreferencedNeighbor": false}
+			for _, serial := range []string{"held", "released", "reopened", "erasedRelease"} {
+				appendToErase(newEvent("customs_hold", storedPrefix+serial))
+			}
+			cluster.AppendVerbatim("nl/rtm", newEvent("customs_release", linkPrefix+"released"), newEvent("customs_release", linkPrefix+"reopened"))
+			appendToErase(newEvent("customs_hold", storedPrefix+"reopened"))
+			appendToErase(newEvent("customs_release", storedPrefix+"erasedRelease"))
+			appendToErase(newEvent("inspected", storedPrefix+"neighbor"), newEvent("customs_hold", storedPrefix+"shared"))
+			// The tombstones of c66c6c6 have no reference, so the postings decide.
+			position := cluster.AppendVerbatim("nl/rtm", newEvent("inspected", storedPrefix+"unreferencedNeighbor"), newEvent("customs_hold", storedPrefix+"unreferenced"))
+			unreferenced := entry.NewTombstones([]entry.Target{
+				{KeyHash: entry.HashKey(shardID, []byte(storedPrefix+"unreferencedNeighbor")), Position: position}, {KeyHash: entry.HashKey(shardID, []byte(storedPrefix+"unreferenced")), Position: position, Index: 1},
+			})
+			var flags []string
+			if !erasesFirst {
+				cluster.Migrate()
+			}
+			cluster.MustRun(erasedLines.String(), "erase", "nl/rtm", "--from-file", "-")
+			testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", unreferenced...)[0].Err)
+			if erasesFirst {
+				for serial := range expectedHolds {
+					flags = append(flags, "--erased-key", linkPrefix+serial)
+				}
+				cluster.Migrate(flags...)
+			}
+			requireHolds := func() {
+				t.Helper()
+				for serial, expected := range expectedHolds {
+					if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", linkPrefix+serial)); answer.State.CustomsHold != expected {
+						t.Errorf("get of %s = %+v, expected customs_hold %t", serial, answer, expected)
+					}
+				}
+			}
+			requireHolds()
+			cluster.MustRun("", "compact", "nl/rtm")
+			removeIndex(t, cluster, cluster.Nodes[0])
+			for _, serial := range []string{"held", "unreferenced"} {
+				cluster.Run(`{"key":"`+linkPrefix+serial+`","type":"customs_release","if_last_position":0}`, "append", "nl/rtm").RequireExitCode(t, 3)
+			}
+			requireHolds()
+			for _, serial := range []string{"held", "unreferenced"} {
+				cluster.MustRun(`{"key":"`+linkPrefix+serial+`","type":"customs_release"}`, "append", "nl/rtm")
+				expectedHolds[serial] = false
+			}
+			requireHolds()
+		})
 	}
-	getShipment := func() custodyAnswer {
-		return harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", link))
-	}
-
-	appendEvent("inspected")
-	if !strings.Contains(cluster.MustRun("", "history", "nl/rtm", link).Stdout, "inspected") {
-		t.Error("history omits the event")
-	}
-	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
-	if getShipment().Found {
-		t.Error("get finds the shipment after the erasure of its key")
-	}
-
-	requireHold := func(key string, expected bool) {
-		t.Helper()
-		if answer := harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", "get", "nl/rtm", key)); answer.State.CustomsHold != expected {
-			t.Errorf("get of %s = %+v, expected customs_hold %t", key, answer, expected)
-		}
-	}
-	eraseEntry := func(position uint64) { cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(position)) }
-	eraseEntry(appendEvent("customs_hold"))
-	requireHold(link, true)
-	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_release", []byte(link), nil))
-	requireHold(link, false)
-	eraseEntry(appendEvent("customs_hold"))
-	requireHold(link, true)
-	eraseEntry(appendEvent("customs_release"))
-	requireHold(link, false)
-
-	const otherPath = "/01/09521234000013/21/A"
-	position := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedKey), nil), entry.NewEvent("customs_hold", []byte("https://brand.example"+otherPath), nil))
-	for _, index := range []string{"0", "1"} {
-		cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(position), "--index", index)
-	}
-	requireHold(link, false)
-	requireHold("https://id.gs1.org"+otherPath, true)
-
-	// The previous release's tombstones have no reference, so the postings decide.
-	const unreferencedKey, unreferencedLink = "https://brand.example/01/09521234000013/21/B", "https://id.gs1.org/01/09521234000013/21/B"
-	unreferenced := entry.Target{
-		KeyHash:  entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm")), []byte(unreferencedKey)),
-		Position: cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(unreferencedKey), nil)),
-	}
-	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", entry.NewTombstones([]entry.Target{unreferenced})...)[0].Err)
-	requireHold(unreferencedLink, true)
-
-	eraseEntry(appendEvent("customs_hold"))
-	cluster.MustRun("", "compact", "nl/rtm")
-	cluster.Nodes[0].Stop()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Nodes[0].DataDirectory, "storage", "index")))
-	cluster.MustStart(cluster.Nodes[0])
-	requireHold(link, true)
-	requireHold("https://id.gs1.org"+otherPath, true)
-
-	// A second erasure that names the stored key adds the missing reference.
-	cluster.MustRun(fmt.Sprintf(`{"position":%d,"index":0,"key":%q}`, unreferenced.Position, unreferencedKey), "erase", "nl/rtm", "--from-file", "-")
-	requireHold(unreferencedLink, true)
-	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_release", []byte(link), nil))
-	requireHold(link, false)
 }
 
 func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 	t.Parallel()
 	const storedKey = "urn:epc:id:sscc:9521234.1000000001"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1})
 	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`)))
+	cluster.Migrate()
 	if cluster.Run(`{"key":"`+storedKey+`","type":"customs_release","if_last_position":0}`, "append", "nl/rtm").ExitCode == 0 {
 		t.Error("the release was saved")
 	}
@@ -95,15 +103,26 @@ func TestConditionSeesAHoldThatIsStoredUnderAnotherSpelling(t *testing.T) {
 func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
 	t.Parallel()
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "https://id.ridgeway.example/00/195212340000000010"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, ReplicaCount: 1})
 	for _, key := range []string{link, storedKey} {
 		cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(key), []byte(`{"driver":1}`)))
 	}
-	if notices := cluster.MustRun("", "erase", "nl/rtm", "--key", link).Stderr; !strings.Contains(notices, "another host's Digital Link are left out") {
-		t.Errorf("erase printed %q, expected a warning about other hosts' links", notices)
+	position := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("inspected", []byte(storedKey+"?driver=1"), nil))
+	cluster.Migrate()
+	aliasPosition := findAliasPosition(t, cluster, "nl/rtm", link)
+	aliasKey := string(testutil.Must(cluster.Client.GetRecord(t.Context(), "nl/rtm", aliasPosition)).Entry.Events[0].Key)
+	for _, flags := range [][]string{{"--position", fmt.Sprint(aliasPosition), "--index", "1"}, {"--key", aliasKey}} {
+		if result := cluster.Run("", append([]string{"erase", "nl/rtm", "--remove-hold", "all"}, flags...)...); result.ExitCode != 3 || !strings.Contains(result.Stderr, "unsafe_change") {
+			t.Errorf("expected a refusal to erase an alias: %s", result)
+		}
 	}
-	if strings.Contains(cluster.MustRun("", "history", "nl/rtm", storedKey).Stdout, "driver") {
-		t.Error("the event remains")
+	_, err := cluster.Client.PlanEventErasure(t.Context(), "nl/rtm", aliasPosition, 0)
+	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
+	// The erasure of only the canonical spelling keeps the aliases.
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", testutil.Must(cluster.Client.PlanErasure(t.Context(), "nl/rtm", []byte(link)))...)[0].Err)
+	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
+	if log := cluster.MustRun("", "read", "nl/rtm").Stdout; strings.Contains(log, "driver") || strings.Contains(log, "ridgeway.example") || !strings.Contains(log, spelling.AliasType) {
+		t.Errorf("expected only the stubs of the events up to position %d and of their aliases: %s", position, log)
 	}
 }
 
@@ -111,7 +130,7 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 	t.Parallel()
 	const link = "https://id.gs1.org/00/195212340000000010"
 	for _, storedKey := range []string{"urn:epc:id:sscc:9521234.1000000001", "https://id.ridgeway.example/00/195212340000000010"} {
-		cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+		cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
 		cluster.MustRun(harness.FormatEvents("early", 50), "append", "nl")
 		appendHold := func(shard entry.ShardName) uint64 {
 			return cluster.AppendVerbatim(shard, entry.NewEvent("customs_hold", []byte(storedKey), []byte(`{}`)))
@@ -129,39 +148,52 @@ func TestConditionOfPortCoversOtherSpellingsInBothShards(t *testing.T) {
 				t.Errorf("expected last_position %d: %s", expected, result)
 			}
 		}
-		requireActualPosition(0, countryHold)
 		sum := countryHold + appendHold("nl/ams")
+		if cluster.Migrate(); strings.HasPrefix(storedKey, "https:") {
+			sum = findAliasPosition(t, cluster, "nl", link) + findAliasPosition(t, cluster, "nl/ams", link)
+		}
+		requireActualPosition(0, sum)
 		requireActualPosition(countryHold, sum)
-		cluster.MustRun("", "upgrade", "finalize", "nl")
 		appendRelease(sum).RequireExitCode(t, 0)
 	}
 }
 
-func TestReplicasFindUnlistedSpellings(t *testing.T) {
+func TestReadersFollowTheAliasOfEachKindOfSpelling(t *testing.T) {
 	t.Parallel()
 	const link = "https://id.gs1.org/01/09521234000013/21/A%2FB"
 	storedKeys := []string{
 		"https://brand.example/01/9521234000013/21/A%2FB", link + "?17=270101",
 		"https://id.gs1.org/gtin/09521234000013/ser/A%2FB", "urn:epc:id:sgtin:9521234.000001.A/B",
 	}
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
 	writer := cluster.Client.NewWriter("nl/rtm", client.WriterOptions{Timeout: harness.Timeout})
 	defer writer.Close()
-	var lastPosition uint64
+	stalePositions := []uint64{0}
 	for _, key := range storedKeys {
-		holdPosition := cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(key), []byte(`{"driver":1}`)),
-			entry.NewEvent("scanned", []byte("https://brand.example/01/9521234000013/21/C"), []byte(`{"other":1}`)))
-		// A replica that has yet to apply the hold refuses the condition with unsupported_version; see the known issues.
-		for _, process := range cluster.Nodes {
-			harness.WaitUntil(t, "node "+process.Name+" has applied the hold", func() bool {
-				return uint64(len(cluster.ReadLog("nl/rtm", "--node", process.Name))) >= holdPosition
-			})
+		stalePositions = append(stalePositions, cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(key), []byte(`{"driver":1}`)),
+			entry.NewEvent("scanned", []byte("https://brand.example/01/9521234000013/21/C"), []byte(`{"other":1}`))))
+	}
+	cluster.Migrate()
+	for _, position := range stalePositions {
+		_, err := writer.AppendIf(t.Context(), position, entry.NewEvent("customs_release", []byte(link), nil))
+		if failure, expected := entry.AsError(err), findAliasPosition(t, cluster, "nl/rtm", link); failure == nil || failure.LastPosition != expected {
+			t.Errorf("the release with the condition %d returned %v, expected a failed condition with position %d", position, err, expected)
 		}
-		_, err := writer.AppendIf(t.Context(), lastPosition, entry.NewEvent("customs_release", []byte(link), nil))
-		if failure := entry.AsError(err); failure == nil || failure.LastPosition != holdPosition {
-			t.Errorf("the release after the hold of %s returned %v, expected a failed condition with position %d", key, err, holdPosition)
+	}
+	if records := testutil.Must(cluster.Client.GetHistory(t.Context(), "nl/rtm", []byte(link))); len(records) != len(storedKeys) {
+		t.Errorf("GetHistory has %d records, expected %d", len(records), len(storedKeys))
+	}
+	proofPath, bareProofPath := filepath.Join(t.TempDir(), "history.json"), filepath.Join(t.TempDir(), "bare.json")
+	cluster.MustRun("", "prove", "nl/rtm", "--key", link, "--output", proofPath)
+	cluster.MustRun("", "prove", "nl/rtm", "--key", link, "--output", bareProofPath, "--omit-content")
+	verifyBareProof := []string{"verify", bareProofPath, "--key", link}
+	for _, key := range storedKeys {
+		verifyBareProof = append(verifyBareProof, "--key", key)
+	}
+	for _, arguments := range [][]string{{"verify", proofPath, "--key", link}, verifyBareProof, {"audit", "nl/rtm", "--key", link}} {
+		if result := cluster.MustRun("", arguments...); strings.Count(result.Stdout, `"type":"customs_hold"`) != len(storedKeys) {
+			t.Errorf("expected %d holds: %s", len(storedKeys), result)
 		}
-		lastPosition = holdPosition
 	}
 	requireCount := func(key, text string, expected int) {
 		t.Helper()

@@ -252,18 +252,18 @@ func TestGetAndFailedConditionGiveTheSumOfBothLastPositions(t *testing.T) {
 	cluster.MustRun(formatRelease(previous), "append", "nl/ams")
 }
 
-func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
+func TestConditionOfAPortCountsItsUnlistedSpellings(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
 	cluster.MustRun(harness.FormatEvents("early", 200), "append", "nl")
 	cluster.CreatePortWithoutSplit(cluster.Client, "nl/ams")
 	ctx, release := harness.NewContext(t), entry.NewEvent("customs_release", []byte("https://id.gs1.org/00/195212340000000010"), nil)
 	countryPosition := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(fmt.Sprintf(`{"key":%q,"type":"gate_in"}`, release.Key), "append", "nl")).Position
 	writer := cluster.Client.NewWriter("nl/ams", client.WriterOptions{Timeout: harness.Timeout})
 	defer writer.Close()
-	sum := countryPosition + cluster.AppendVerbatim("nl/ams", entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))
-	_, err := cluster.Client.ResolveCondition(ctx, "nl/ams", release.Key, countryPosition)
-	testutil.RequireNoError(t, err)
+	holdPosition := cluster.AppendVerbatim("nl/ams", entry.NewEvent("customs_hold", []byte("https://brand.example/00/195212340000000010"), nil))
+	cluster.Migrate()
+	sum := countryPosition + findAliasPosition(t, cluster, "nl/ams", string(release.Key))
 	requireFailure := func(lastPosition uint64) {
 		_, err := writer.AppendIf(ctx, lastPosition, release)
 		if testutil.RequireCode(t, err, entry.CodeConditionFailed); entry.AsError(err).LastPosition != sum {
@@ -274,13 +274,7 @@ func TestOnlyTheAdmittingReplicaJudgesAPortsUnlistedSpellings(t *testing.T) {
 			t.Errorf("expected a refusal with position %d: %s", sum, result)
 		}
 	}
-	// Level 1 judges only those conditions on a GS1 identifier that no concurrent event can make true.
-	requireFailure(0)
-	requireFailure(countryPosition)
-	_, err = writer.AppendIf(ctx, sum, release)
-	testutil.RequireCode(t, err, entry.CodeUnsupportedVersion)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
-	for _, lastPosition := range []uint64{0, countryPosition, sum + 1} {
+	for _, lastPosition := range []uint64{0, countryPosition, countryPosition + holdPosition, sum + 1} {
 		requireFailure(lastPosition)
 	}
 	testutil.Must(writer.AppendIf(ctx, sum, release))

@@ -2,10 +2,8 @@ package conditions
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -25,32 +23,21 @@ func listContainerSpellings(t *testing.T, serialNumber int) []string {
 	return nil
 }
 
-func TestReleaseIsNeverSavedAfterAConcurrentHoldUnderAnotherSpelling(t *testing.T) {
+func TestReleaseIsNeverSavedAfterAnUnseenHoldUnderAnotherSpelling(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.Context()
+	cluster, ctx := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.Context()
+	var checkedPositions, holdPositions [4]uint64
+	for serial := range holdPositions {
+		spellings := listContainerSpellings(t, serial)
+		checkedPositions[serial] = cluster.AppendVerbatim(shard, newEvent("received", spellings[1-serial%2]))
+		holdPositions[serial] = cluster.AppendVerbatim(shard, newEvent("customs_hold", spellings[serial%2]))
+	}
+	cluster.Migrate()
 	broker := newWriter(t, cluster)
-	for race := range 100 {
-		// At this level, a true condition on a GS1 identifier is refused.
-		spellings := listContainerSpellings(t, race)
-		holdKey, releaseKey := spellings[race%2], spellings[1-race%2]
-		checked := testutil.Must(broker.Append(ctx, newEvent("received", releaseKey)))
-		var hold client.Receipt
-		var holdErr error
-		var racers sync.WaitGroup
-		signedHold := cluster.SignVerbatim("nl/rtm", newEvent("customs_hold", holdKey))
-		racers.Go(func() {
-			result := cluster.Client.Submit(harness.NewContext(t), "nl/rtm", signedHold)[0]
-			hold, holdErr = result.Receipt, result.Err
-		})
-		release, releaseErr := broker.AppendIf(ctx, checked.Position, newEvent("customs_release", releaseKey))
-		racers.Wait()
-		testutil.RequireNoError(t, holdErr)
-		if releaseErr != nil {
-			requireFailedCondition(t, releaseErr, hold.Position)
-		} else if release.Position > hold.Position {
-			t.Fatalf("the release of %s is at position %d, after the hold at %d", releaseKey, release.Position, hold.Position)
-		}
-		_, err := broker.AppendIf(ctx, hold.Position, newEvent("customs_release", releaseKey))
-		testutil.RequireNoError(t, err)
+	for serial, holdPosition := range holdPositions {
+		release := newEvent("customs_release", listContainerSpellings(t, serial)[1-serial%2])
+		_, err := broker.AppendIf(ctx, checkedPositions[serial], release)
+		requireFailedCondition(t, err, holdPosition)
+		testutil.Must(broker.AppendIf(ctx, holdPosition, release))
 	}
 }

@@ -182,17 +182,20 @@ func TestErasureThatAConcurrentOneInAnotherShardWouldMakeHarmfulIsRefused(t *tes
 func TestErasureOfASpellingThatAConcurrentOneOfAnotherWouldMakeHarmfulIsRefused(t *testing.T) {
 	t.Parallel()
 	const link = "https://id.gs1.org/00/195212340000000010"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
 	cluster.MustRun(formatAggregation("ADD", 2001, "", "tote", link)+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
 	urns := epcis.ListSpellings(link)[1:3]
 	for index, urn := range urns {
 		payload := fmt.Sprintf(`{"type":"AggregationEvent","action":"DELETE","eventTime":"%d-01-01T00:00:00Z","parentID":"tote","childEPCs":[%q]}`, 2002+index, urn)
 		cluster.AppendVerbatim(portShard, entry.NewEvent("loading", []byte(urn), []byte(payload)))
 	}
-	_, err := cluster.Client.PlanErasure(t.Context(), portShard, []byte(urns[0]))
-	if requireHoldRefusal(t, err); !strings.Contains(err.Error(), "concurrent erasure") {
-		t.Errorf("err = %v, expected a concurrent erasure as its reason", err)
-	}
+	cluster.Migrate()
+	// Each is harmless while the other's unpacking remains.
+	first, second := testutil.Must(cluster.Client.PlanErasure(t.Context(), portShard, []byte(urns[0]))), testutil.Must(cluster.Client.PlanErasure(t.Context(), portShard, []byte(urns[1])))
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), portShard, first...)[0].Err)
+	testutil.RequireCode(t, cluster.Client.AppendEntries(t.Context(), portShard, second...)[0].Err, entry.CodeConditionFailed)
+	_, err := cluster.Client.PlanErasure(t.Context(), portShard, []byte(urns[1]))
+	requireHoldRefusal(t, err)
 }
 
 func TestHoldThatTwoErasuresRemoveIsReportedBeforeFeatureLevel4(t *testing.T) {

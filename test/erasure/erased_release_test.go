@@ -29,7 +29,7 @@ func TestErasedReleaseStillLiftsItsHold(t *testing.T) {
 		{holdKey: "port-event", releaseKey: "port-event", releaseShard: portShard},
 		{holdKey: "port-key", releaseKey: "port-key", releaseShard: portShard, erasesWholeKey: true},
 	}
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1}), t.Context()
+	cluster, ctx := harness.StartReleasedCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1}), t.Context()
 	appendReleases := func(shard entry.ShardName) {
 		for index, testCase := range cases {
 			if testCase.releaseShard == shard {
@@ -42,7 +42,7 @@ func TestErasedReleaseStillLiftsItsHold(t *testing.T) {
 	}
 	cluster.AppendVerbatim(countryShard, entry.NewEvent("customs_hold.vet", []byte("unreleased"), nil))
 	appendReleases(countryShard)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.Migrate()
 	cluster.MustRun("", "shard", "create", string(portShard))
 	testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
 	appendReleases(portShard)

@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -11,7 +10,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -23,90 +23,52 @@ const (
 	unrelatedSpelling = "https://brand.example/00/195212340000000010"
 )
 
-// referenceFixture has an erased hold of the key "parcel" at position, and an event of unrelatedLink.
-type referenceFixture struct {
-	*harness.Cluster
-	t        *testing.T
-	shardID  entry.Hash
-	position uint64
-}
-
-func startReferenceFixture(t *testing.T, level entry.FeatureLevel) *referenceFixture {
-	f := &referenceFixture{Cluster: harness.StartCluster(t, devcluster.Options{FeatureLevel: level, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}), t: t}
-	f.shardID = testutil.Must(f.Client.GetShardID(t.Context(), portShard))
-	f.MustRun(formatEvent(unrelatedLink, "gate_in"), "append", "nl/rtm")
-	f.position = harness.DecodeLine[harness.ResultLine](t, f.MustRun(formatEvent("parcel", "customs_hold.vet"), "append", "nl/rtm")).Position
-	f.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(f.position))
-	return f
-}
-
-// appendReference appends a reference from the hold to unrelatedLink, after a target for each of keys.
-func (f *referenceFixture) appendReference(holdKeys [][]byte, keys ...string) error {
-	return f.Client.AppendEntries(f.t.Context(), portShard, f.buildReference(holdKeys, keys...))[0].Err
-}
-
-// saveUncheckedReference saves a forged reference as an earlier release would. The root keys need no proof.
-func (f *referenceFixture) saveUncheckedReference() {
-	proposed := testutil.Must(f.Client.Prepare(f.t.Context(), portShard, f.buildReference(nil, "parcel")))[0]
-	for _, path := range f.RootKeyPaths {
+// appendForgedReference saves, under the root keys, a hold reference from the event of "parcel" at position to unrelatedLink.
+func appendForgedReference(t *testing.T, cluster *harness.Cluster, position uint64) {
+	shardID := testutil.Must(cluster.Client.GetShardID(t.Context(), portShard))
+	reference := codec.HashTagged("chainlog hold reference\x00", append(shardID[:], unrelatedLink...))
+	targets := []entry.Target{{KeyHash: entry.HashKey(shardID, []byte("parcel")), Position: position}, {KeyHash: entry.KeyHash(reference[:]), Position: position}}
+	proposed := testutil.Must(cluster.Client.Prepare(t.Context(), portShard, entry.NewTombstones(targets)...))[0]
+	for _, path := range cluster.RootKeyPaths {
 		proposed.Entry.Sign(proposed.ShardID, testutil.Must(client.LoadKey(path)))
 	}
-	testutil.RequireNoError(f.t, f.Client.Submit(f.t.Context(), portShard, proposed.Entry.Encode())[0].Err)
+	testutil.RequireNoError(t, cluster.Client.Submit(t.Context(), portShard, proposed.Entry.Encode())[0].Err)
 }
 
-func (f *referenceFixture) buildReference(holdKeys [][]byte, keys ...string) entry.Entry {
-	tombstone := &entry.Tombstone{HoldKeys: holdKeys}
-	for _, key := range keys {
-		tombstone.Targets = append(tombstone.Targets, entry.Target{KeyHash: entry.HashKey(f.shardID, []byte(key)), Position: f.position})
+func TestForgedReferenceOrAliasPutsNoShipmentOnHold(t *testing.T) {
+	t.Parallel()
+	const heldSpelling = "https://brand.example/00/195212340000000027"
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+	cluster.MustRun(formatEvent(unrelatedLink, "gate_in")+formatEvent("parcel", "gate_in"), "append", "nl/rtm")
+	heldPosition := cluster.AppendVerbatim(portShard, entry.NewEvent("customs_hold.vet", []byte(heldSpelling), nil))
+	position := cluster.AppendVerbatim(portShard, entry.NewEvent("customs_hold.vet", []byte("parcel"), nil))
+	aliasKey := []byte(spelling.GetAliasKey(testutil.Must(cluster.Client.GetShardID(t.Context(), portShard)), unrelatedLink))
+	forge := func() uint64 {
+		appendForgedReference(t, cluster, position)
+		return cluster.AppendVerbatim(portShard, entry.NewEvent(spelling.AliasType, aliasKey, []byte("parcel")), entry.NewEvent(spelling.AliasType, aliasKey, []byte(heldSpelling)))
 	}
-	tombstone.Targets = append(tombstone.Targets, entry.Target{KeyHash: epcis.HashHoldReference(f.shardID, unrelatedLink), Position: f.position})
-	return entry.Entry{Kind: entry.KindTombstone, Tombstone: tombstone}
-}
-
-func (f *referenceFixture) checkUnrelatedLink() error {
-	position := testutil.Must(f.Client.GetConfirmedHead(f.t.Context(), portShard, 0)).Size
-	if answer := f.MustRun("", "get", "nl/rtm", unrelatedLink, "--min-position", fmt.Sprint(position)).Stdout; strings.Contains(answer, `"name":"vet"`) {
-		return fmt.Errorf("get shows another key's hold: %s", answer)
+	forge()
+	cluster.Migrate()
+	forgedPosition := forge()
+	for key, expected := range map[string]bool{unrelatedLink: false, "parcel": true, "https://id.gs1.org/00/195212340000000027": true} {
+		if answer := cluster.MustRun("", "get", "nl/rtm", key).Stdout; strings.Contains(answer, `"name":"vet"`) != expected {
+			t.Errorf("get of %s = %s, expected a hold: %t", key, answer, expected)
+		}
 	}
-	return nil
+	cluster.MustRun("", "erase", "nl/rtm", "--key", unrelatedLink)
+	if testutil.Must(cluster.Client.GetRecord(t.Context(), portShard, heldPosition)).Entry.HasStubs() {
+		t.Error("the erasure has followed a forged alias")
+	}
+	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(forgedPosition), "--index", "1")
 }
 
-func TestForgedHoldReferencePutsNoShipmentOnHold(t *testing.T) {
-	t.Parallel()
-	f := startReferenceFixture(t, entry.FeatureLevelInitial)
-	f.MustRun("", "upgrade", "finalize", "nl")
-	holdKeys := [][]byte{[]byte("parcel"), []byte(unrelatedSpelling)}
-	testutil.RequireNoError(t, f.appendReference(nil))
-	testutil.RequireNoError(t, f.appendReference(holdKeys, unrelatedSpelling))
-	testutil.RequireNoError(t, f.checkUnrelatedLink())
-	testutil.RequireCode(t, f.appendReference(nil, "parcel"), entry.CodeInvalidTarget)
-	testutil.RequireCode(t, f.appendReference(holdKeys, "parcel"), entry.CodeInvalidTarget)
-	testutil.RequireCode(t, f.appendReference(holdKeys, "parcel", unrelatedSpelling), entry.CodeInvalidTarget)
-	testutil.RequireNoError(t, f.checkUnrelatedLink())
-	// The check of an erasure reads references too.
-	testutil.Must(f.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: []string{unrelatedLink}}))
-}
-
-func TestHoldReferenceCountsInNoShardWithoutUnlistedSpellings(t *testing.T) {
-	t.Parallel()
-	f := startReferenceFixture(t, entry.FeatureLevelRecordedFacts)
-	f.saveUncheckedReference()
-	testutil.RequireNoError(t, f.checkUnrelatedLink())
-}
-
-func TestForgedHoldReferenceAtTheFirstFeatureLevelPutsNoShipmentOnHold(t *testing.T) {
-	t.Parallel()
-	f := startReferenceFixture(t, entry.FeatureLevelInitial)
-	testutil.RequireCode(t, f.appendReference(nil, "parcel"), entry.CodeInvalidTarget)
-	testutil.RequireNoError(t, f.checkUnrelatedLink())
-	f.saveUncheckedReference()
-	testutil.ExpectFailure(t, "get shows another key's hold", f.checkUnrelatedLink())
-}
-
-// eraseHoldAndOpenView opens a hold on key and erases that event. The view has reached the tombstone's position.
+// eraseHoldAndOpenView opens a hold on key, migrates a released cluster, and erases that event. The view has reached the tombstone's position.
 func eraseHoldAndOpenView(t *testing.T, cluster *harness.Cluster, key string) (*view.View, uint64) {
 	t.Helper()
 	position := cluster.AppendVerbatim(portShard, entry.NewEvent("customs_hold.vet", []byte(key), nil))
+	if cluster.Executable != harness.GetExecutable(t) {
+		cluster.Migrate()
+	}
 	position = harness.DecodeLine[harness.ResultLine](t, cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(position))).Position
 	v := testutil.Must(view.Open(t.Context(), cluster.Client, custody.NewDefinition(), []entry.ShardName{portShard}, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
 	t.Cleanup(func() { _ = v.Close() })
@@ -114,56 +76,32 @@ func eraseHoldAndOpenView(t *testing.T, cluster *harness.Cluster, key string) (*
 	return v, position
 }
 
-// getWithoutMajority returns the failure of a get of unrelatedLink, while another key has an erased hold and two of three nodes are down.
-func getWithoutMajority(t *testing.T, level entry.FeatureLevel, timeout time.Duration) error {
+// requireGetWithoutMajority gets unrelatedLink while another key has an erased hold, and two of three nodes are down.
+func requireGetWithoutMajority(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: level})
 	cluster.MustRun(formatEvent(unrelatedLink, "gate_in")+formatEvent("plain", "gate_in"), "append", "nl/rtm")
 	v, position := eraseHoldAndOpenView(t, cluster, "parcel")
 	cluster.Nodes[0].Kill()
 	cluster.Nodes[1].Kill()
-	_, _, err := custody.GetShipment(t.Context(), v, portShard, "plain", position)
-	testutil.RequireNoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
-	defer cancel()
-	_, _, err = custody.GetShipment(ctx, v, portShard, unrelatedLink, position)
-	if err != nil {
-		return fmt.Errorf("the GS1 identifier has no answer: %w", err)
+	for _, key := range []string{"plain", unrelatedLink} {
+		_, _, err := custody.GetShipment(t.Context(), v, portShard, key, position)
+		testutil.RequireNoError(t, err)
 	}
-	return nil
 }
 
 func TestErasedHoldMakesNoQueryNeedAMajority(t *testing.T) {
 	t.Parallel()
-	testutil.RequireNoError(t, getWithoutMajority(t, entry.LatestFeatureLevel, time.Minute))
+	requireGetWithoutMajority(t, harness.StartCluster(t, devcluster.Options{}))
 }
 
 func TestErasedHoldMakesNoQueryNeedAMajorityInAShardFromTheFirstFeatureLevel(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "the GS1 identifier has no answer", getWithoutMajority(t, entry.FeatureLevelInitial, 3*time.Second))
-}
-
-func TestHoldReferenceOfEachPlannerIsAcceptedAtTheLatestFeatureLevel(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1}), t.Context()
-	positions := make([]uint64, 4)
-	for index := range positions {
-		positions[index] = cluster.AppendVerbatim(portShard, entry.NewEvent("customs_hold", []byte(unrelatedSpelling), nil))
-	}
-	cluster.MustRun("", "upgrade", "finalize", "nl")
-	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(positions[0]))
-	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(positions[1]), "--remove-hold", "all")
-	testutil.RequireNoError(t, cluster.Client.AppendEntries(ctx, portShard, testutil.Must(cluster.Client.PlanEventErasure(ctx, portShard, positions[2], 0))...)[0].Err)
-	cluster.MustRun("", "erase", "nl/rtm", "--key", unrelatedLink, "--remove-hold", "customs_hold")
-	cluster.MustRun(fmt.Sprintf(`{"position":%d,"index":0,"key":%q}`, positions[3], unrelatedSpelling), "erase", "nl/rtm", "--from-file", "-")
-	if references := testutil.Must(cluster.Client.FindHoldReferences(ctx, portShard, []string{unrelatedLink}))[unrelatedLink]; len(references) != len(positions) {
-		t.Errorf("the link has the references %v, expected one for each of %v", references, positions)
-	}
+	requireGetWithoutMajority(t, harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}))
 }
 
 func TestLibraryShowsAnErasedHoldUnderAnUnlistedSpelling(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
 	cluster.MustRun(formatPacking("item", unrelatedLink), "append", "nl/rtm")
 	v, position := eraseHoldAndOpenView(t, cluster, unrelatedSpelling)
 	for _, key := range []string{unrelatedLink, "item"} {

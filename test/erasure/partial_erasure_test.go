@@ -83,10 +83,10 @@ func TestErasureThatOneShardsTombstoneWouldMakeHarmfulIsRefused(t *testing.T) {
 func TestErasureThatOneSpellingsTombstoneWouldMakeHarmfulIsRefused(t *testing.T) {
 	t.Parallel()
 	const link, urn = "https://id.gs1.org/00/195212340000000010", "urn:epc:id:sscc:9521234.1000000001"
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
 	packing := newPackingEvent(urn, urn, "tote")
 	cluster.AppendVerbatim(portShard, entry.NewEvent(packing.Type, packing.Key, packing.Payload))
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.Migrate()
 	cluster.MustRun(formatAggregation("DELETE", 2027, "", "tote", link)+formatEvent("tote", "customs_hold.vet"), "append", "nl/rtm")
 	requireErasureRefusal(t, cluster, "only some of its tombstones", "nl/rtm", "--key", link)
 }

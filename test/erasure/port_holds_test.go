@@ -94,22 +94,12 @@ func TestErasureIsRefusedForAHoldOfAPortWithoutAShard(t *testing.T) {
 
 func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
 	t.Parallel()
-	for name, testCase := range map[string]struct {
-		level   entry.FeatureLevel
-		heldKey string
-	}{"container in another shard": {entry.FeatureLevelRecordedFacts, "container"}, "first feature level": {entry.FeatureLevelInitial, "item"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: testCase.level, NodeCount: 1, ReplicaCount: 1})
-			cluster.MustRun(formatPacking("item", "container"), "append", "nl")
-			if testCase.level != entry.FeatureLevelInitial {
-				cluster.MustRun("", "shard", "create", "nl/rtm")
-			}
-			plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
-			cluster.MustRun(formatEvent(testCase.heldKey, "customs_hold.vet"), "append", "nl/rtm")
-			requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
-		})
-	}
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
+	cluster.MustRun(formatPacking("item", "container"), "append", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
+	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
+	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
 }
 
 func TestTombstoneIsRefusedForAHoldInAPortThatOpensAfterItsPlan(t *testing.T) {
@@ -137,9 +127,9 @@ func TestTombstoneOfAKeyWithoutPackingsIsRefusedForALaterHoldInAnotherShard(t *t
 func TestLibraryErasesWhatTheCommandErases(t *testing.T) {
 	t.Parallel()
 	const link, spelling = "https://id.gs1.org/00/195212340000000010", "HTTPS://ID.GS1.ORG/00/195212340000000010"
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1}), t.Context()
+	cluster, ctx := harness.StartReleasedCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1}), t.Context()
 	position := cluster.AppendVerbatim(countryShard, entry.NewEvent("scanned", []byte(spelling), nil))
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.Migrate()
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	_, err := cluster.Client.Erase(ctx, portShard, []byte(link))
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)

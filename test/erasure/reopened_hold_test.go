@@ -16,7 +16,7 @@ import (
 
 func TestReopenedHoldUnderAnUnlistedSpellingOutlastsTheErasureOfItsEvents(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1})
 	appendHold := func() uint64 {
 		return cluster.AppendVerbatim(countryShard, entry.NewEvent("customs_hold.vet", []byte(unrelatedSpelling), nil))
 	}
@@ -26,7 +26,7 @@ func TestReopenedHoldUnderAnUnlistedSpellingOutlastsTheErasureOfItsEvents(t *tes
 	cluster.CreatePortWithoutSplit(cluster.Client, portShard)
 	cluster.MustRun(formatEvent(unrelatedLink, "customs_release.vet")+formatPacking("item", unrelatedLink), "append", "nl/rtm")
 	afterPort, last := appendHold(), appendHold()
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.Migrate()
 
 	ctx, shards := t.Context(), []entry.ShardName{countryShard, portShard}
 	testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))

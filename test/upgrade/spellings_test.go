@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -17,19 +16,12 @@ func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 	previous := harness.BuildRelease(t, previousRelease)
 	cluster := startPreviousCluster(t, previous, previousRelease)
 	holdPosition := appendWithExecutable(t, previous, cluster, fmt.Sprintf(`{"key":%q,"type":"customs_hold"}`, storedKey))
+	cluster.SetExecutable(harness.BuildRelease(t, harness.LatestRelease))
 	for _, node := range cluster.Nodes {
 		node.Stop()
-		node.Command[0] = harness.GetExecutable(t)
 	}
 	cluster.MustStart(cluster.Nodes...)
-	for _, view := range cluster.Views {
-		view.Stop()
-	}
-	for _, node := range cluster.Nodes {
-		harness.WaitUntil(t, node.Name+" has scanned both shards", func() bool {
-			return strings.Count(string(testutil.Must(os.ReadFile(node.LogFile))), "indexed the stored spellings of keys") == 2
-		})
-	}
+	cluster.Migrate()
 	for _, isRestarted := range []bool{false, true} {
 		if isRestarted {
 			for _, node := range cluster.Nodes {
@@ -39,8 +31,10 @@ func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 		}
 		for _, key := range []string{storedKey, link} {
 			result := cluster.Run(fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":0}`, key), "append", "nl/rtm").RequireExitCode(t, 3)
-			if !strings.Contains(result.Stdout, fmt.Sprintf(`"last_position":%d`, holdPosition)) {
-				t.Errorf("expected last_position %d: %s", holdPosition, result)
+			if harness.DecodeLine[struct {
+				LastPosition uint64 `json:"last_position"`
+			}](t, result).LastPosition <= holdPosition {
+				t.Errorf("expected the last_position of an alias after %d: %s", holdPosition, result)
 			}
 			if history := cluster.MustRun("", "history", "nl/rtm", key); strings.Count(history.Stdout, "customs_hold") != 1 {
 				t.Errorf("expected the hold: %s", history)

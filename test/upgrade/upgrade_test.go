@@ -163,6 +163,7 @@ func checkCountryResumesAfterAKill(t *testing.T, r release) {
 			t.Errorf("expected one event: %s", history)
 		}
 	}
+	r.MustRun("", "upgrade", "migrate", "nl")
 	// The rows of the archived events expire.
 	if shipment := r.MustRun("", "get", "nl/rtm", "queued-5"); !strings.Contains(shipment.Stdout, `"holder":"Maas"`) {
 		t.Errorf("expected a holder: %s", shipment)

@@ -375,8 +375,6 @@ type ShardStatus struct {
 	// The last record that the store has set aside after damage, or 0. A node that omits this field
 	// ignores its peers' salvaged records in a recovery.
 	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
-	// The number of records that this replica has still to read for unlisted spellings of keys.
-	UnscannedCount uint64 `protobuf:"varint,90,opt,name=unscanned_count,json=unscannedCount,proto3" json:"unscanned_count,omitempty"`
 	// Whether this replica has segments in an object store, evicted or not.
 	HasObjects   bool          `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
 	AppendStages *AppendStages `protobuf:"bytes,100,opt,name=append_stages,json=appendStages,proto3" json:"append_stages,omitempty"`
@@ -533,13 +531,6 @@ func (x *ShardStatus) GetEvictedPosition() uint64 {
 func (x *ShardStatus) GetSalvagedPosition() uint64 {
 	if x != nil && x.SalvagedPosition != nil {
 		return *x.SalvagedPosition
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetUnscannedCount() uint64 {
-	if x != nil {
-		return x.UnscannedCount
 	}
 	return 0
 }
@@ -2105,7 +2096,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xea\x06\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xc7\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2125,14 +2116,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x06voters\x18\r \x03(\tR\x06voters\x120\n" +
 	"\x14is_copying_snapshots\x18\x0e \x01(\bR\x12isCopyingSnapshots\x12)\n" +
 	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
-	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12'\n" +
-	"\x0funscanned_count\x18Z \x01(\x04R\x0eunscannedCount\x12\x1f\n" +
+	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12\x1f\n" +
 	"\vhas_objects\x18- \x01(\bR\n" +
 	"hasObjects\x12>\n" +
 	"\rappend_stages\x18d \x01(\v2\x19.chainlog.v1.AppendStagesR\fappendStages\x121\n" +
 	"\boverload\x18n \x01(\v2\x15.chainlog.v1.OverloadR\boverload\x12#\n" +
 	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRuleB\x14\n" +
-	"\x12_salvaged_positionJ\x04\b\x11\x10\x12\":\n" +
+	"\x12_salvaged_positionJ\x04\b\x11\x10\x12J\x04\bZ\x10[\":\n" +
 	"\bOverload\x12.\n" +
 	"\x06grants\x18\x01 \x03(\v2\x16.chainlog.v1.GrantLoadR\x06grants\"g\n" +
 	"\tGrantLoad\x12\x14\n" +

@@ -310,10 +310,8 @@ type ConditionalEntry struct {
 	IfUnchangedSince uint64 `protobuf:"varint,95,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3" json:"if_unchanged_since,omitempty"`
 	// Up to 16,384 key hashes, concatenated.
 	WatchedKeyHashes []byte `protobuf:"bytes,96,opt,name=watched_key_hashes,json=watchedKeyHashes,proto3" json:"watched_key_hashes,omitempty"`
-	// The stored keys of the events that the tombstone has hold references to. Each reference needs its key.
-	HoldKeys      [][]byte `protobuf:"bytes,97,rep,name=hold_keys,json=holdKeys,proto3" json:"hold_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConditionalEntry) Reset() {
@@ -377,13 +375,6 @@ func (x *ConditionalEntry) GetIfUnchangedSince() uint64 {
 func (x *ConditionalEntry) GetWatchedKeyHashes() []byte {
 	if x != nil {
 		return x.WatchedKeyHashes
-	}
-	return nil
-}
-
-func (x *ConditionalEntry) GetHoldKeys() [][]byte {
-	if x != nil {
-		return x.HoldKeys
 	}
 	return nil
 }
@@ -2916,7 +2907,7 @@ type FindPositionsRequest struct {
 	ToPosition uint64 `protobuf:"varint,5,opt,name=to_position,json=toPosition,proto3" json:"to_position,omitempty"`
 	// 0 selects 1,000; the maximum is 65,536.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The hashes stand for unlisted spellings. From feature level 2, a replica that has not indexed those answers not_ready.
+	// Releases up to 8709d7a4 set this in a search for unlisted spellings. A replica whose index lacks those answers unsupported_version.
 	IsUnlisted    bool `protobuf:"varint,90,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3513,15 +3504,14 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12N\n" +
 	"\x13conditional_entries\x18\x05 \x03(\v2\x1d.chainlog.v1.ConditionalEntryR\x12conditionalEntries\x12\x19\n" +
-	"\bfor_port\x18F \x01(\tR\aforPortJ\x04\b\x04\x10\x05\"\x94\x02\n" +
+	"\bfor_port\x18F \x01(\tR\aforPortJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
 	"\x10ConditionalEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
 	"\x10if_last_position\x18\x02 \x01(\x04H\x00R\x0eifLastPosition\x88\x01\x01\x12-\n" +
 	"\x12fallback_signature\x18\x03 \x01(\fR\x11fallbackSignature\x12,\n" +
 	"\x12if_unchanged_since\x18_ \x01(\x04R\x10ifUnchangedSince\x12,\n" +
-	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashes\x12\x1b\n" +
-	"\thold_keys\x18a \x03(\fR\bholdKeysB\x13\n" +
-	"\x11_if_last_position\"\x8a\x02\n" +
+	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashesB\x13\n" +
+	"\x11_if_last_positionJ\x04\ba\x10b\"\x8a\x02\n" +
 	"\x0eAppendResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x17\n" +
 	"\amove_to\x18\x02 \x01(\tR\x06moveTo\x12/\n" +

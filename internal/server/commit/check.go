@@ -40,8 +40,6 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
-			} else if result.Err = checkHoldReferences(q.shardID, &result.Prepared.Entry, pending.holdKeys); result.Err != nil {
-				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else {
 				valid = append(valid, pending)
 			}

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 )
@@ -20,8 +18,6 @@ type requestEntries struct {
 	// conditions is nil, or parallel to encodings.
 	conditions []*replica.Condition
 	forPort    entry.ShardName
-	// holdKeys has the hold_keys of the entries with any, by index.
-	holdKeys map[int][][]byte
 }
 
 // newRequestEntries takes the two lists and the for_port of an api.AppendRequest.
@@ -36,18 +32,13 @@ func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry, 
 	case len(encodings) > 0:
 		return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "an append request has both entries and conditional_entries; put all into conditional_entries")
 	}
-	entries := requestEntries{encodings: make([][]byte, len(conditional)), conditions: make([]*replica.Condition, len(conditional)), holdKeys: map[int][][]byte{}, forPort: forPort}
+	entries := requestEntries{encodings: make([][]byte, len(conditional)), conditions: make([]*replica.Condition, len(conditional)), forPort: forPort}
 	for i, message := range conditional {
 		condition, err := decodeCondition(message)
 		if err != nil {
 			return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "entry %d: %v", i, err)
 		}
 		entries.encodings[i], entries.conditions[i] = message.GetEntry(), condition
-		if holdKeys := message.GetHoldKeys(); len(holdKeys) > entry.MaxTargets/2 || slices.ContainsFunc(holdKeys, func(key []byte) bool { return len(key) > entry.MaxKeyBytes }) {
-			return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "entry %d: hold_keys exceeds %d keys of %d bytes", i, entry.MaxTargets/2, entry.MaxKeyBytes)
-		} else if len(holdKeys) != 0 {
-			entries.holdKeys[i] = holdKeys
-		}
 	}
 	return entries, nil
 }
@@ -136,15 +127,14 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	for _, pending := range attempts {
 		if pending.hasAppendCondition() {
 			event := &pending.result.Prepared.Entry.Events[0]
-			pending.condition.SpellingHashes = replica.HashOtherSpellings(q.shardID, event.Key)
-			keyHashes = append(keyHashes, replica.ListLookupHashes(q.shardID, event, pending.condition.SpellingHashes)...)
+			pending.condition.SpellingHashes = replica.HashOtherSpellings(q.shardID, event.Key, q.shard.MayHaveUnlistedSpellings())
+			keyHashes = append(keyHashes, pending.condition.ListKeyHashes(&pending.result.Prepared.Entry)...)
 			conditional, offsets = append(conditional, pending), append(offsets, len(keyHashes))
 		}
 	}
 	if len(conditional) == 0 {
 		return attempts
 	}
-	spellingErr := q.shard.CheckSpellings(entry.GenesisPosition)
 	positions, size, err := q.shard.FindLastEvents(keyHashes, entry.GenesisPosition)
 	if err != nil && len(conditional) > 1 {
 		// The failure may concern only the keys whose index is in the object store.
@@ -158,26 +148,5 @@ func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
 	for i, pending := range conditional {
 		pending.condition.ObservedPosition, pending.condition.ObservedSize = slices.Max(positions[offsets[i]:offsets[i+1]]), size
 	}
-	spellingErr = cmp.Or(spellingErr, q.shard.CheckSpellings(entry.GenesisPosition))
-	admitsAnySpelling := q.shard.GetFeatureLevel() < entry.FeatureLevelRecordedFacts
-	if spellingErr == nil && !admitsAnySpelling {
-		return attempts
-	}
-	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
-		switch {
-		case !pending.hasAppendCondition() || !epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(string(pending.result.Prepared.Entry.Events[0].Key))):
-			return false
-		case spellingErr != nil:
-			refuseAll([]*attempt{pending}, entry.AsError(spellingErr))
-		case pending.condition.ObservedPosition > pending.condition.LastPosition || pending.condition.LastPosition >= math.MaxInt64:
-			// No concurrent event makes the condition true, and a resend of a saved entry needs its receipt.
-			// An outbox sends math.MaxInt64 for a condition that the country's shard has already shown to be false.
-			return false
-		default:
-			refuseAll([]*attempt{pending}, entry.Errorf(entry.CodeUnsupportedVersion,
-				"a condition on a GS1 identifier needs feature level %d, because shard %s admits spellings of it that the condition would miss; run 'chainlog upgrade finalize'",
-				entry.FeatureLevelRecordedFacts, q.name))
-		}
-		return true
-	})
+	return attempts
 }

@@ -358,4 +358,4 @@ func FuzzDecodeRequestMatchesProtobuf(f *testing.F) {
 	})
 }
 
-func (*fakeShard) CheckSpellings(uint64) error { return nil }
+func (*fakeShard) MayHaveUnlistedSpellings() bool { return true }

@@ -46,8 +46,8 @@ type Target interface {
 	// FindLastEvents returns the position of each key's latest event, or 0, in positions from to size, which is the last applied one.
 	// It does not wait for the object store, but fails with ErrLookupPending.
 	FindLastEvents(keyHashes []entry.KeyHash, from uint64) (positions []uint64, size uint64, err error)
-	// CheckSpellings fails with CodeNotReady if a lookup of unlisted spellings, from position from on, may be incomplete.
-	CheckSpellings(from uint64) error
+	// MayHaveUnlistedSpellings reports whether the shard has existed at entry.FeatureLevelInitial.
+	MayHaveUnlistedSpellings() bool
 	// ResolveDuplicate turns a rejection into the original receipt if the same entry was saved
 	// before. It fails if it cannot tell.
 	ResolveDuplicate(result replica.Result, condition *replica.Condition) (replica.Result, error)

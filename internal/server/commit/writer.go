@@ -38,7 +38,6 @@ type attempt struct {
 	id        uint64
 	data      []byte
 	condition *replica.Condition
-	holdKeys  [][]byte
 	forPort   entry.ShardName
 	arrivedAt time.Time
 	// Charge.Bytes is also the attempt's part of the budget.
@@ -118,9 +117,6 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 			// A condition is a further element of the proposal.
 			slab[i].condition, slab[i].Bytes = request.conditions[i], slab[i].Bytes+admission.EntryOverheadBytes
 			slab[i].Bytes += int64(len(slab[i].condition.SpellingHashes) * keyHashBytes)
-		}
-		for _, key := range request.holdKeys[i] {
-			slab[i].holdKeys, slab[i].Bytes = request.holdKeys[i], slab[i].Bytes+int64(len(key))+admission.EntryOverheadBytes
 		}
 		if request.forPort != "" {
 			slab[i].Bytes += admission.EntryOverheadBytes

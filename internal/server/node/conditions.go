@@ -46,12 +46,11 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	if err != nil || countryPosition == 0 {
 		return lastPosition, err
 	}
-	// Replicas can know different events under unlisted spellings. If this node and the one that admits the entry
-	// both judged those, they could refuse every position.
+	// The replica that admits the entry judges the port's part, unless the condition has failed already.
 	if lastPosition >= countryPosition {
 		expected := lastPosition - countryPosition
-		listed, err := lastevent.FindLastListedEvent(ctx, logClient, port, client.Query{Key: key, From: expected})
-		if err != nil || listed <= expected {
+		last, err := lastevent.FindLastEvent(ctx, logClient, port, client.Query{Key: key, From: expected})
+		if err != nil || last <= expected {
 			return expected, err
 		}
 	}

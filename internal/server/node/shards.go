@@ -174,9 +174,6 @@ func (r *registryReplica) CheckServing() error {
 	return nil
 }
 
-// CheckSpellings implements readservice.Replica. The registry has no events.
-func (*registryReplica) CheckSpellings(uint64) error { return nil }
-
 // Authorize implements readservice.Replica.
 func (r *registryReplica) Authorize(caller transport.Peer, permission entry.Permissions) error {
 	isPermittedAt := func(timestamp int64) bool { return r.registry.HasPermission(caller.PublicKey, permission, timestamp) }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -28,14 +30,10 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 	if err != nil {
 		return nil, err
 	}
-	checkSpellings := func() error {
-		if !request.Msg.IsUnlisted {
-			return nil
+	if request.Msg.IsUnlisted {
+		if err := shard.checkUnlistedPostings(list.Selector); err != nil {
+			return nil, shard.convertError(err)
 		}
-		return shard.replica.CheckSpellings(from)
-	}
-	if err := checkSpellings(); err != nil {
-		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Msg.Limit, defaultFindLimit), proof.MaxListPositions))
 	read := func() (byteCount int, err error) {
@@ -50,7 +48,7 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 	} else {
 		_, err = read()
 	}
-	if err := cmp.Or(err, checkSpellings()); err != nil {
+	if err != nil {
 		return nil, shard.convertError(err)
 	}
 	if len(list.Positions) > limit {
@@ -83,4 +81,24 @@ func (s *ServedShard) findPositions(selector proof.Selector, from, to uint64, li
 		return s.store.FindKeys(selector.KeyHashes, from, to, limit)
 	}
 	return s.store.FindKey(selector.KeyHash, from, to, limit)
+}
+
+// checkUnlistedPostings refuses the search of an earlier release for unlisted spellings, if a shipment has an alias and
+// no such posting. Only the indexes that those releases have built have them, and an empty answer would hide events.
+func (s *ServedShard) checkUnlistedPostings(selector proof.Selector) error {
+	linkHashes, shardID := selector.KeyHashes, s.store.GetShardID()
+	if len(linkHashes) == 0 {
+		linkHashes = []entry.KeyHash{selector.KeyHash}
+	}
+	keyHashes := slices.Clone(linkHashes)
+	for _, linkHash := range linkHashes {
+		keyHashes = append(keyHashes, entry.HashKey(shardID, []byte(spelling.FormatAliasKey(linkHash))))
+	}
+	positions, err := s.store.FindLastEvents(keyHashes, entry.GenesisPosition, s.store.GetPosition())
+	for index := 0; index < len(linkHashes) && err == nil; index++ {
+		if positions[index] == 0 && positions[len(linkHashes)+index] != 0 {
+			return entry.Errorf(entry.CodeUnsupportedVersion, "this replica finds the other spellings of a key only by their aliases; upgrade the program that sent the search")
+		}
+	}
+	return err
 }

@@ -46,8 +46,6 @@ type Backend interface {
 type Replica interface {
 	// CheckServing fails with a coded error while the replica must answer no read.
 	CheckServing() error
-	// CheckSpellings fails with CodeNotReady if a lookup of unlisted spellings, from position from on, may be incomplete.
-	CheckSpellings(from uint64) error
 	// Authorize fails with a coded error unless peer holds permission in the
 	// latest applied state, from a permitted network. The country's nodes may
 	// read. It runs before every write to a subscriber, so it must be cheap.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -35,20 +35,10 @@ type Condition struct {
 	IsErasure bool
 }
 
-// HashOtherSpellings returns the key hashes of the result of epcis.ListSpellings, without that of key.
-func HashOtherSpellings(shardID entry.Hash, key []byte) (keyHashes []entry.KeyHash) {
-	for _, spelling := range epcis.ListSpellings(string(key))[1:] {
-		keyHashes = append(keyHashes, entry.HashKey(shardID, []byte(spelling)))
-	}
-	return keyHashes
-}
-
-// ListLookupHashes returns the hashes to look up for a condition on event, given the result of HashOtherSpellings.
-// Replicas can differ in the events of epcis.HashUnlisted, so the Applier must not use that one.
-func ListLookupHashes(shardID entry.Hash, event *entry.Event, spellingHashes []entry.KeyHash) []entry.KeyHash {
-	keyHashes := append([]entry.KeyHash{event.KeyHash}, spellingHashes...)
-	if keyHash, hasSpellings := epcis.HashUnlisted(shardID, string(event.Key)); hasSpellings {
-		keyHashes = append(keyHashes, keyHash)
+// HashOtherSpellings returns the key hashes of the result of spelling.ListConditionKeys, without that of key.
+func HashOtherSpellings(shardID entry.Hash, key []byte, hadLevel1 bool) (keyHashes []entry.KeyHash) {
+	for _, other := range spelling.ListConditionKeys(shardID, string(key), hadLevel1)[1:] {
+		keyHashes = append(keyHashes, entry.HashKey(shardID, []byte(other)))
 	}
 	return keyHashes
 }
@@ -130,7 +120,7 @@ func (c *Condition) newFailure(actualPosition uint64) *entry.Error {
 type LastEventFinder func(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error)
 
 // FindConfirmedEvents is history.FindLastEvents for key hashes that a client has chosen, as those of a tombstone's condition.
-// It returns 0 for a result of epcis.HashUnlisted, whose postings differ between replicas and which no event has.
+// It returns 0 for a result of spelling.HashLink, which no event has, and whose postings from an earlier release differ between replicas.
 func FindConfirmedEvents(history History, shardID entry.Hash, keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
 	positions, err := history.FindLastEvents(keyHashes, from, to)
 	if err != nil {
@@ -321,7 +311,7 @@ func findConditionFailure(history History, shardID entry.Hash, condition *Condit
 		return entry.Errorf(entry.CodeConditionFailed, "the condition failed in an earlier attempt, whose fallback is at position %d", position), nil
 	}
 	event := &submitted.Events[0]
-	positions, err := history.FindLastEvents(ListLookupHashes(shardID, event, HashOtherSpellings(shardID, event.Key)), entry.GenesisPosition, position)
+	positions, err := history.FindLastEvents(append(HashOtherSpellings(shardID, event.Key, true), event.KeyHash), entry.GenesisPosition, position)
 	if err != nil {
 		return nil, err
 	}

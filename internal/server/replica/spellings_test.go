@@ -19,7 +19,7 @@ func TestConditionCoversSpellingsThatFollowItsLookup(t *testing.T) {
 			writer.Sign(entry.Entry{Kind: entry.KindEvents, Sequence: sequence}),
 		})
 		return Submission{Prepared: &prepared[0], Condition: &Condition{
-			ObservedSize: 2, FallbackSignature: prepared[1].Entry.Signatures[0].Value[:], SpellingHashes: HashOtherSpellings(log.ID, []byte(key)),
+			ObservedSize: 2, FallbackSignature: prepared[1].Entry.Signatures[0].Value[:], SpellingHashes: HashOtherSpellings(log.ID, []byte(key), true),
 		}}
 	}
 	sameProposal := p.applySubmissions(log.GetClock(), newSubmission(1, urn), newSubmission(2, link))[1]

@@ -49,3 +49,8 @@ func (s *Runner) findRecentEvents(keyHashes []entry.KeyHash, from, to uint64, ha
 	}
 	return events.ListPositions(), err
 }
+
+// MayHaveUnlistedSpellings implements commit.Target.
+func (t *commitTarget) MayHaveUnlistedSpellings() bool {
+	return t.env.GetRegistry().MayHaveUnlistedSpellings(t.name)
+}

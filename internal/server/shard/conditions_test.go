@@ -7,18 +7,19 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 func TestTombstoneConditionFindsTheSameEventsInStubsAsInContent(t *testing.T) {
 	t.Parallel()
-	const spelling = "HTTPS://ID.GS1.ORG/00/195212340000000010"
+	const storedKey = "HTTPS://ID.GS1.ORG/00/195212340000000010"
 	log := logtest.NewLog(t)
-	eventPosition := log.Admin.AppendEvent("scan", spelling, "")
-	size := log.Admin.EraseKey(spelling)
-	unlistedHash, _ := epcis.HashUnlisted(log.ID, spelling)
-	keyHashes, expected := []entry.KeyHash{unlistedHash, entry.HashKey(log.ID, []byte(spelling))}, []uint64{0, eventPosition}
+	eventPosition := log.Admin.AppendEvent("scan", storedKey, "")
+	size := log.Admin.EraseKey(storedKey)
+	unlistedHash := spelling.HashLink(log.ID, epcis.NormalizeIdentifier(storedKey))
+	keyHashes, expected := []entry.KeyHash{unlistedHash, entry.HashKey(log.ID, []byte(storedKey))}, []uint64{0, eventPosition}
 	for _, form := range []string{"content", "a stub"} {
 		store := testutil.Must(storage.Open(t.TempDir(), storage.Options{}))
 		runner := &Runner{id: log.ID, store: testutil.Must(store.OpenShard("nl/rtm", log.ID))}

@@ -284,7 +284,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runSpellingScan, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill, s.runCopyComparisons} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill, s.runCopyComparisons} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

@@ -128,7 +128,7 @@ func (s *Runner) GetStatus() *api.ShardStatus {
 		Voters: s.listNodeNames(current.Voters), Problems: s.listProblems(current), SalvagedPosition: new(s.store.GetSalvagedPosition()),
 		HasHoldRule: s.hasHoldRule.Load(),
 	}
-	result.Epoch, result.UnscannedCount = s.GetEpochNumber(), s.countUnscanned(entry.GenesisPosition)
+	result.Epoch = s.GetEpochNumber()
 	result.AppendStages, result.Overload = s.queue.Stages.EncodeTotals(), s.queue.DescribeOverload()
 	if current.Leader != 0 {
 		result.Leader = s.getNodeName(current.Leader)

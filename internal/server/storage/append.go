@@ -40,7 +40,6 @@ func (l *recordLog) append(records []Record) error {
 				i, first, record.Position, len(record.Data), entry.MaxEncodedBytes)
 		}
 		addPostings(postings, record)
-		l.addUnlistedPostings(postings, record)
 	}
 
 	l.mutex.Lock()

@@ -214,24 +214,3 @@ func BenchmarkIdleShards(b *testing.B) {
 	b.ReportMetric((l.getDirectoryBytes("")-diskBefore)/shardCount, "disk-B/shard")
 	b.ReportMetric(float64(runtime.NumGoroutine()-goroutinesBefore), "goroutines")
 }
-
-// BenchmarkScanSpellings scans local records whose keys are canonical links.
-func BenchmarkScanSpellings(b *testing.B) {
-	l := newLoad(b, *benchmarkRecordCount, Options{})
-	for l.shard.GetPosition() < *benchmarkRecordCount {
-		l.fillBatch(l.shard.GetPosition() + 1)
-		for i := range l.batch {
-			record := &l.batch[i]
-			record.Entry.Events[0].Key = fmt.Append(nil, "https://id.gs1.org/01/09521234000013/21/", record.Position)
-			record.Data = record.Entry.Encode()
-		}
-		testutil.RequireNoError(b, l.shard.log.append(l.batch))
-	}
-	for b.Loop() {
-		l.shard.log.index.MarkUnscanned(l.shard.GetPosition())
-		for hasScanned := true; hasScanned; {
-			hasScanned = testutil.Must(l.shard.ScanSpellings(b.Context()))
-		}
-	}
-	b.ReportMetric(float64(l.shard.GetPosition())*float64(b.N)/b.Elapsed().Seconds(), "records/s")
-}

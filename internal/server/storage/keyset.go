@@ -18,11 +18,7 @@ func (s *ShardStore) FindKeys(keyHashes []entry.KeyHash, from, to uint64, limit 
 		if max(from, 1) <= log.base {
 			return nil, fmt.Errorf("position %d precedes the first position %d: %w", from, log.base+1, ErrNotStored)
 		}
-		positions, err := log.findKeyTerms(terms, from, min(to, log.getPosition()), limit)
-		if err != nil {
-			return nil, err
-		}
-		return log.mergeSupplement(positions, terms, from, to, limit)
+		return log.findKeyTerms(terms, from, min(to, log.getPosition()), limit)
 	})
 }
 

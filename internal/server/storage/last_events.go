@@ -78,12 +78,6 @@ func (l *recordLog) findLastEvents(findLast lastPositionFinder, keyHashes []entr
 	if err == nil {
 		err = l.skipTombstones(findLast, terms, found, from, to)
 	}
-	if err == nil {
-		err = l.index.VisitSupplement(terms, from, to, func(termIndex int, position uint64) bool {
-			found[termIndex] = max(found[termIndex], position)
-			return true
-		})
-	}
 	positions := make([]uint64, len(keyHashes))
 	for i, keyHash := range keyHashes {
 		termIndex, _ := slices.BinarySearchFunc(terms, makeKeyTerm(keyHash), index.Term.Compare)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 )
 
@@ -71,23 +69,6 @@ func addPostings(postings *index.Postings, record *Record) {
 		for _, target := range decoded.Tombstone.Targets {
 			postings.Add(index.TableKey, makeKeyTerm(target.KeyHash), position)
 			postings.Add(index.TableErasure, makeTargetTerm(target), position)
-		}
-	}
-}
-
-// addUnlistedPostings indexes each event with an unlisted spelling under epcis.HashUnlisted. A stub has no
-// key to derive that from, so these postings can differ between replicas, and no segment's object has them.
-func (l *recordLog) addUnlistedPostings(postings *index.Postings, record *Record) {
-	if record.Entry == nil || record.Rejected != nil {
-		return
-	}
-	for i := range record.Entry.Events {
-		if link, isUnlisted := epcis.NormalizeUnlisted(record.Entry.Events[i].Key); isUnlisted {
-			keyHash, _ := epcis.HashUnlisted(l.codec.shardID, link)
-			postings.Add(index.TableKey, makeKeyTerm(keyHash), record.Position)
-			if _, change := holdtype.ParseType(record.Entry.Events[i].Type); change == holdtype.Opened {
-				postings.Add(index.TableKey, makeKeyTerm(epcis.HashUnlistedHold(link, entry.HashKey(l.codec.shardID, record.Entry.Events[i].Key))), record.Position)
-			}
 		}
 	}
 }
@@ -169,7 +150,6 @@ func (l *recordLog) addScannedPostings(target *index.Index, from, to uint64) err
 		postings.Reset()
 		for i := range records {
 			addPostings(&postings, &records[i])
-			l.addUnlistedPostings(&postings, &records[i])
 		}
 		target.Add(records[0].Position, records[len(records)-1].Position, &postings)
 		return nil

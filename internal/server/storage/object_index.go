@@ -93,7 +93,6 @@ func (l *recordLog) indexEvictedSegment(first uint64) (isIndexed bool, _ error) 
 	}
 	postings, err := index.DecodePostings(data)
 	if err == nil {
-		l.index.MarkUnscanned(source.last)
 		l.index.Add(first, source.last, &postings)
 	}
 	return err == nil, err

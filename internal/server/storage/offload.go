@@ -80,7 +80,7 @@ func (o offloader) listBoundaries(first, last uint64) (positions []uint64, err e
 	return positions, err
 }
 
-// indexAgain reads the records, since the postings in their objects lack the unlisted spellings.
+// indexAgain adds the postings of the records from first to last to replacement.
 func (o offloader) indexAgain(ctx context.Context, replacement *index.Index, first, last uint64) error {
 	for ; first <= last; first += 1 << o.log.segmentHeight {
 		if err := errors.Join(ctx.Err(), o.log.addScannedPostings(replacement, first, o.log.getSegment(first).last)); err != nil {

@@ -134,11 +134,7 @@ func (f *logFiles) checkSequenceResult(position uint64, err error, grant uint64,
 // with an event or a tombstone target that has keyHash.
 func (s *ShardStore) FindKey(keyHash entry.KeyHash, from, to uint64, limit int) ([]uint64, error) {
 	return useLog(s, func(log *recordLog) ([]uint64, error) {
-		positions, err := log.findCompletePositions(index.TableKey, makeKeyTerm(keyHash), from, to, limit)
-		if err != nil {
-			return nil, err
-		}
-		return log.mergeSupplement(positions, []index.Term{makeKeyTerm(keyHash)}, from, to, limit)
+		return log.findCompletePositions(index.TableKey, makeKeyTerm(keyHash), from, to, limit)
 	})
 }
 

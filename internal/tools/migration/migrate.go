@@ -29,7 +29,8 @@ import (
 // in the registry, and with append, read, grant and configure in each shard that needs a marker.
 type Migrator struct {
 	Operator *operator.Operator
-	// OnShard is called for each shard in which the run has appended the marker or ended a grant.
+	Keys     KeyOptions
+	// OnShard is called for each shard in which the run has appended the marker or a hold, or has ended a grant.
 	OnShard func(ShardResult)
 }
 
@@ -39,6 +40,7 @@ type ShardResult struct {
 	// MarkerPosition is 0 if the shard's migration has failed.
 	MarkerPosition uint64       `json:"marker_position,omitempty"`
 	Grants         []EndedGrant `json:"grants"`
+	KeyResult
 }
 
 // Migrate returns once every shard is migrated. The failure of one shard does not stop the others.
@@ -83,7 +85,7 @@ func (m Migrator) ensureMarker(ctx context.Context, registryState *registry.Stat
 	}
 	result := ShardResult{Shard: shard, Grants: []EndedGrant{}}
 	err = m.migrateShard(ctx, registryState, state, &result)
-	if err == nil || len(result.Grants) > 0 {
+	if err == nil || len(result.Grants) > 0 || len(result.Holds) > 0 {
 		m.OnShard(result)
 	}
 	return err == nil, err
@@ -114,6 +116,9 @@ func (m Migrator) migrateShard(ctx context.Context, registryState *registry.Stat
 	}
 	if registryState.MayHaveUnlistedSpellings(shard) {
 		if err := m.flushReplicas(ctx, shard, operatorGrant); err != nil {
+			return err
+		}
+		if result.KeyResult, err = migrateKeys(ctx, logClient, shard, m.Keys); err != nil {
 			return err
 		}
 	}

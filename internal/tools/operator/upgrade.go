@@ -54,8 +54,6 @@ type NodeVersion struct {
 	// Version is empty if the node does not report it.
 	Version         string             `json:"version,omitempty"`
 	MaxFeatureLevel entry.FeatureLevel `json:"max_feature_level,omitempty"`
-	// UnscannedCount is the number of records that the node has still to read for stored spellings of keys.
-	UnscannedCount uint64 `json:"unscanned_count"`
 }
 
 // OutdatedClient has recently called a node, and supports less than that node's highest feature level.
@@ -88,9 +86,6 @@ func (s *clusterState) getUpgradeStatus() UpgradeStatus {
 		version := NodeVersion{Name: node.Name, IsReachable: report != nil, Version: report.GetVersion()}
 		if version.IsReachable {
 			version.MaxFeatureLevel = getMaxFeatureLevel(report)
-		}
-		for _, shard := range report.GetShards() {
-			version.UnscannedCount += shard.UnscannedCount
 		}
 		status.Nodes = append(status.Nodes, version)
 		for _, reported := range report.GetOutdatedClients() {
@@ -129,24 +124,13 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 	return o.RaiseFeatureLevel(ctx, entry.LatestFeatureLevel)
 }
 
-// RaiseFeatureLevel raises the country to level, unless it has that or a higher one, once all replicas have scanned their
-// records. It waits until each node that answers has applied the level, and the backfill of its shards.
+// RaiseFeatureLevel raises the country to level, unless it has that or a higher one.
+// It waits until each node that answers has applied the level, and the backfill of its shards.
 func (o *Operator) RaiseFeatureLevel(ctx context.Context, level entry.FeatureLevel) (UpgradeStatus, error) {
-	var status UpgradeStatus
-	err := o.WaitUntil(ctx, func() (_ string, err error) {
-		if status, err = o.GetUpgradeStatus(ctx); err != nil || status.FeatureLevel >= level {
-			return "", err
-		}
-		if err := cmp.Or(status.checkNodeSupport(level), status.checkWitnessSupport(level)); err != nil {
-			return "", err
-		}
-		for _, node := range status.Nodes {
-			if node.UnscannedCount != 0 {
-				return "node " + node.Name + " to scan its records for stored spellings of keys", nil
-			}
-		}
-		return "", nil
-	})
+	status, err := o.GetUpgradeStatus(ctx)
+	if err == nil && status.FeatureLevel < level {
+		err = cmp.Or(status.checkNodeSupport(level), status.checkWitnessSupport(level))
+	}
 	if err == nil && status.FeatureLevel < level {
 		_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: level})
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -137,28 +136,6 @@ func (s *Source) newKeySetHistory(keyHashes []entry.KeyHash, from, to uint64) vi
 	records = slices.DeleteFunc(records, func(record client.Record) bool { return !selector.MatchesEntry(record.Entry) })
 	slices.SortFunc(records, func(a, b client.Record) int { return cmp.Compare(a.Position, b.Position) })
 	return NewHistory(records)
-}
-
-// FindUnlistedSpellings implements viewsource.Source.
-func (s *Source) FindUnlistedSpellings(_ context.Context, keys []string, to uint64) (spellings []string, _ error) {
-	links := map[string]bool{}
-	for _, key := range keys {
-		if _, hasSpellings := epcis.HashUnlisted(s.Log.ID, key); hasSpellings {
-			links[epcis.NormalizeIdentifier(key)] = true
-		}
-	}
-	if len(links) == 0 {
-		return nil, nil
-	}
-	for _, record := range s.findRecords(entry.KindEvents, 1, to) {
-		for _, event := range record.Entry.Events {
-			if link, isUnlisted := epcis.NormalizeUnlisted(event.Key); isUnlisted && links[link] {
-				spellings = append(spellings, string(event.Key))
-			}
-		}
-	}
-	slices.Sort(spellings)
-	return slices.Compact(spellings), nil
 }
 
 // ListHistory returns the records of a viewsource.History.

@@ -128,6 +128,3 @@ func (*Replica) ReportPositions(*api.GetPositionsRequest) *api.GetPositionsRespo
 
 // CheckRegistryReader implements readservice.Backend.
 func (*Replica) CheckRegistryReader(transport.Peer) error { return nil }
-
-// CheckSpellings implements readservice.Replica.
-func (*Replica) CheckSpellings(uint64) error { return nil }

@@ -34,11 +34,10 @@ type Index struct {
 	lifetime context.Context
 	store    derived.Store
 
-	damagedRuns   sync.Map // the set of stored runs with a missing or wrong part
-	isOffloading  atomic.Bool
-	closed        atomic.Bool
-	hasSupplement atomic.Bool
-	background    sync.WaitGroup // flushes and merges
+	damagedRuns  sync.Map // the set of stored runs with a missing or wrong part
+	isOffloading atomic.Bool
+	closed       atomic.Bool
+	background   sync.WaitGroup // flushes and merges
 
 	flushMutex    sync.Mutex // serializes flushes
 	manifestMutex sync.Mutex // orders manifest writes as their changes to runs are ordered
@@ -54,8 +53,6 @@ type Index struct {
 	storedTreeSize uint64
 	flushing       bool
 	mergingTiers   map[uint8]bool
-	// unscannedPosition is the position up to which the supplement may lack postings.
-	unscannedPosition uint64
 }
 
 type manifestHeader struct {
@@ -86,7 +83,7 @@ func (d *Database) OpenIndex(id, base, position uint64) (*Index, error) {
 func (x *Index) clear() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.position, x.treeSize, x.storedTreeSize, x.unscannedPosition = x.base, x.base, x.base, x.base
+	x.position, x.treeSize, x.storedTreeSize = x.base, x.base, x.base
 	x.storedRuns, x.runs, x.postings, x.postingCount, x.nodes = nil, nil, [tableCount]postingChunks{}, 0, nil
 }
 
@@ -125,7 +122,7 @@ func (x *Index) loadManifest(position uint64) error {
 	}
 	x.treeSize = min(header.TreeSize, position)
 	x.storedTreeSize = x.treeSize
-	if err := errors.Join(x.deleteOrphanPages(batch), x.loadSupplement(batch, value)); err != nil || !isAhead && batch.Empty() {
+	if err := x.deleteOrphanPages(batch); err != nil || !isAhead && batch.Empty() {
 		return err
 	}
 	return x.commitManifest(batch, pebble.Sync, func() {})
@@ -147,7 +144,6 @@ func (x *Index) commitManifest(batch *pebble.Batch, options *pebble.WriteOptions
 	err := errors.Join(
 		binary.Write(&manifest, binary.BigEndian, header),
 		binary.Write(&manifest, binary.BigEndian, slices.Concat(x.storedRuns, x.runs)),
-		batch.Set(makeKey(x.id, keyUnscanned), binary.BigEndian.AppendUint64(hashManifest(manifest.Bytes()), x.unscannedPosition), nil),
 	)
 	x.mutex.Unlock()
 	if err := errors.Join(err, batch.Set(makeKey(x.id, keyManifest), manifest.Bytes(), nil)); err != nil {

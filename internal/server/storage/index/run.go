@@ -19,14 +19,12 @@ const (
 
 var errMissingPage = fmt.Errorf("%w: a page of postings is missing", errCorrupt)
 
-// Every Pebble key is an index's ID, one of these bytes, and a suffix.
+// Every Pebble key is an index's ID, one of these bytes, and a suffix. Releases up to 8709d7a4 have also used 's' and 'u'.
 const (
-	keyManifest   = 'm' // no suffix
-	keyNode       = 'n' // height, offset
-	keyPage       = 'p' // tier, the run's first position, table, the page's last posting
-	keyRecord     = 'r' // position
-	keySupplement = 's' // term, position
-	keyUnscanned  = 'u' // no suffix
+	keyManifest = 'm' // no suffix
+	keyNode     = 'n' // height, offset
+	keyPage     = 'p' // tier, the run's first position, table, the page's last posting
+	keyRecord   = 'r' // position
 )
 
 func makeKey(id uint64, keyType byte) []byte {
