@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -22,8 +23,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-// settleTime is how long a shard must stay unchanged after the load to count as finished.
-const settleTime = time.Second
+// settleTime is how long a shard must stay unchanged after the load to count as finished. After a backlog it is backlogSettleTime.
+const settleTime, backlogSettleTime = time.Second, 5 * time.Second
 
 const loopbackHost = "127.0.0.1"
 
@@ -42,9 +43,10 @@ type viewInstance struct {
 // viewRunner runs some of one shard's views.
 type viewRunner struct {
 	*worker
-	task      Task
-	shard     ShardPlan
-	instances []viewInstance
+	task            Task
+	shard           ShardPlan
+	instances       []viewInstance
+	activeReadCount atomic.Int64
 
 	resultMutex sync.Mutex
 	result      *viewResult
@@ -122,7 +124,7 @@ func (r *viewRunner) openInstance(ctx context.Context, index int) (err error) {
 	opened, err := view.Open(ctx, instance.client, definition, r.plan.listCoveredShards(r.shard.Name), view.Options{
 		Attest: r.isAttester(index), IgnoreSnapshots: r.plan.FullReplay, CacheDirectory: r.getCacheDirectory(index),
 		SaveBytesPerSecond: r.plan.SaveBytesPerSecond,
-		NewHandler:         func(served *view.View) http.Handler { return viewservice.NewHandler(instance.client, served) },
+		NewHandler:         func(served *view.View) http.Handler { return r.newHandler(instance.client, served) },
 		Listener:           instance.listener, EgressBytesPerSecond: r.plan.EgressBytesPerSecond, Logger: r.Logger,
 		OnReadable: func(shard entry.ShardName, position uint64) {
 			if shard == r.shard.Name {
@@ -218,7 +220,7 @@ func (r *viewRunner) run(ctx context.Context) error {
 	for index := range r.instances {
 		r.result.Series = append(r.result.Series, r.instances[index].log.encodeSeries(r.clock.origin))
 	}
-	return nil
+	return r.waitForReads(ctx)
 }
 
 func (r *viewRunner) restartInstance(ctx context.Context, index int) error {
@@ -249,18 +251,41 @@ func (r *viewRunner) restartInstance(ctx context.Context, index int) error {
 	return nil
 }
 
-// waitForLastPosition waits until the writers' pending appends have ended, which
-// shows as a head that no longer moves, or at the latest after their timeout.
+// waitForLastPosition waits until the writers' pending appends have ended, which shows as a head that no longer moves.
+// A Writer's timeout restarts with each receipt, so it bounds that wait only on a cluster that may have other writers.
 func (r *viewRunner) waitForLastPosition(ctx context.Context) (position uint64, err error) {
-	for at := r.plan.Duration; ; at = r.clock.getElapsed() + settleTime {
+	for at, readingCount := r.plan.Duration, 1; ; readingCount++ {
 		if err := r.clock.waitUntil(ctx, at); err != nil {
 			return 0, err
 		}
 		previous := position
-		if position, err = r.getConfirmedPosition(ctx, r.shard.Name); err != nil || position == previous || at > r.plan.Duration+r.plan.Timeout {
+		position, err = r.getConfirmedPosition(ctx, r.shard.Name)
+		if err != nil || position == previous || (!r.plan.IsTemporary && at > r.plan.Duration+r.plan.Timeout) {
 			return position, err
 		}
+		// The second reading differs because of the entries in flight. A later one shows a backlog.
+		if at = r.clock.getElapsed() + settleTime; readingCount > 2 {
+			at += backlogSettleTime - settleTime
+		}
 	}
+}
+
+// newHandler counts the reads that the view is answering.
+func (r *viewRunner) newHandler(viewClient *client.Client, served *view.View) http.Handler {
+	handler := viewservice.NewHandler(viewClient, served)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		r.activeReadCount.Add(1)
+		defer r.activeReadCount.Add(-1)
+		handler.ServeHTTP(response, request)
+	})
+}
+
+// waitForReads keeps the views open for the writers' last reads, which the plan's timeout bounds.
+func (r *viewRunner) waitForReads(ctx context.Context) error {
+	for deadline := time.Now().Add(r.plan.Timeout); r.activeReadCount.Load() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		wait.Sleep(ctx, pollInterval)
+	}
+	return ctx.Err()
 }
 
 // countRelayedBytes returns what the runner's views have sent to others.
