@@ -13,12 +13,12 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/jsonscan"
 )
 
-// CheckEvents fails with entry.CodeInvalidArgument if the custody rules would misread a key, or a member that decides a holder,
+// CheckEvents fails with entry.CodeInvalidArgument if the custody rules would misread a key, a hold's type, or a member that decides a holder,
 // a container or the end of a shipment. Writers call it before they sign. Replicas do not, and other payloads always pass.
 func CheckEvents(events ...entry.Event) error {
 	for index := range events {
 		event := &events[index]
-		if err := cmp.Or(CheckKey(event.Key), checkPayload(event.Type, event.Payload)); err != nil {
+		if err := cmp.Or(CheckKey(event.Key), checkTypeAndKeySpelling(event.Type, event.Key), checkPayload(event.Type, event.Payload)); err != nil {
 			return entry.Errorf(entry.CodeInvalidArgument, "the event of key %.80q: %v", event.Key, err)
 		}
 	}
@@ -160,7 +160,7 @@ func checkIdentifier(name string, value jsonscan.Value) error {
 	if identifier == "" {
 		return newMemberError(name, value, "an identifier")
 	}
-	return CheckKey([]byte(identifier))
+	return cmp.Or(CheckKey([]byte(identifier)), checkContainerCase([]byte(identifier)))
 }
 
 // checkList calls checkElement for each element of the member name, which must be an array or absent.

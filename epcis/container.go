@@ -2,12 +2,15 @@ package epcis
 
 import "strings"
 
-const bicURNPrefix = "urn:epc:id:bic:"
+const (
+	bicURNPrefix                                = "urn:epc:id:bic:"
+	containerLetterCount, containerNumberLength = 4, 11
+)
 
 // isContainerNumber reports whether text is an ISO 6346 number: an owner code of three capitals,
 // the category U, J or Z, six digits and the correct check digit.
 func isContainerNumber(text string) bool {
-	const letterCount, length = 4, 11
+	const letterCount, length = containerLetterCount, containerNumberLength
 	if len(text) != length || strings.IndexByte("UJZ", text[letterCount-1]) < 0 || !isNumeric(text[letterCount:]) {
 		return false
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 func newHoldCommand(app *application) *cobra.Command {
-	command := &cobra.Command{Use: "hold", Short: "Manage customs holds"}
-	command.AddCommand(newHoldEnforceCommand(app))
+	command := &cobra.Command{Use: "hold", Short: "Place and release customs holds"}
+	command.AddCommand(newHoldPlaceCommand(app), newHoldReleaseCommand(app), newHoldEnforceCommand(app))
 	return command
 }
 

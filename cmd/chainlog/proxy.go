@@ -28,6 +28,7 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
 
   POST /v1/append?shard=S           one event or an array; an Idempotency-Key header makes retries safe;
                                     the first event may have "if_last_position"
+  POST /v1/hold/place?shard=S&key=K also /v1/hold/release; both take name and reason
   GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
                                     resume with after=POSITION:CHAIN_HASH in place of from
   GET  /v1/read?shard=S             also from, after, to and min_position
@@ -86,6 +87,9 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: cursors})
 }
 
+// holdCommands answer a POST with their JSON output, as the command of a readRoute does.
+var holdCommands = map[string]func(*application) *cobra.Command{"/v1/hold/place": newHoldPlaceCommand, "/v1/hold/release": newHoldReleaseCommand}
+
 func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	route, isRead := readRoutes[request.URL.Path]
 	switch {
@@ -93,6 +97,8 @@ func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		h.serveRead(writer, request, route)
 	case request.Method == http.MethodPost && request.URL.Path == "/v1/append":
 		h.serveAppend(writer, request)
+	case request.Method == http.MethodPost && holdCommands[request.URL.Path] != nil:
+		h.serveRead(writer, request, readRoute{newCommand: holdCommands[request.URL.Path], arguments: []string{"shard", "key"}, flags: []string{"name", "reason"}})
 	default:
 		err := entry.Errorf(entry.CodeNotFound, "there is no %s %.80q; see 'chainlog proxy --help'", request.Method, request.URL.Path)
 		proxy.WriteJSON(writer, err.Code, err)

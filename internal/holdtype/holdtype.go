@@ -79,3 +79,8 @@ func FormatType(name string) string {
 	}
 	return "customs_hold." + name
 }
+
+// FormatReleaseType returns an event type that releases the hold with name.
+func FormatReleaseType(name string) string {
+	return "customs_release" + strings.TrimPrefix(FormatType(name), "customs_hold")
+}

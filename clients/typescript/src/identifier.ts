@@ -3,7 +3,8 @@ import { isIPv6 } from "node:net";
 import { encodeEventKey } from "./encoding.js";
 
 const DIGITAL_LINK_PREFIX = "https://id.gs1.org/";
-const BIC_URN_PREFIX = "urn:epc:id:bic:";
+/** Precedes a container number in its URN. */
+export const BIC_URN_PREFIX = "urn:epc:id:bic:";
 
 /** How the components of one EPC URN scheme map to a Digital Link. */
 interface Scheme {
@@ -107,7 +108,8 @@ export function listSpellings(key: string | Uint8Array): Buffer[] {
   return [...spellings].map((spelling) => Buffer.from(spelling, "latin1"));
 }
 
-function isContainerNumber(text: string): boolean {
+/** Reports whether `text` is an ISO 6346 number with its check digit. */
+export function isContainerNumber(text: string): boolean {
   if (!/^[A-Z]{3}[UJZ]\d{7}$/.test(text)) return false;
   // A character's value is its index here. The multiples of 11 are not used.
   const alphabet = "0123456789A.BCDEFGHIJK.LMNOPQRSTU.VWXYZ";

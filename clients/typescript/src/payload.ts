@@ -1,5 +1,6 @@
 // The checks of epcis.CheckEvents in Go. testdata/payload_vectors.json keeps the two equal.
-import { normalizeKey } from "./identifier.js";
+import { isPlainRelease, needsHoldPermission } from "./hold_rule.js";
+import { BIC_URN_PREFIX, isContainerNumber, normalizeKey } from "./identifier.js";
 
 type Members = Partial<Record<string, unknown>>;
 
@@ -43,7 +44,7 @@ const TIME_PATTERN =
 const SHORT_HOUR_PATTERN = /^\d{4}-\d\d-\d\dT(?=\d:\d\d:[0-5]\d(?:[.,]\d+)?(?:Z|[+-]\d\d:\d\d)$)/i;
 
 /**
- * Returns why the custody rules would misread the key, or a member that decides a holder, a container or the end of a
+ * Returns why the custody rules would misread the key, a hold's type, or a member that decides a holder, a container or the end of a
  * shipment. It returns undefined for any other event.
  */
 export function findEventProblem(
@@ -54,9 +55,30 @@ export function findEventProblem(
   const text = Buffer.from(payload).toString();
   return (
     findKeyProblem(Buffer.from(key).toString()) ??
+    findTypeAndKeyProblem(type, Buffer.from(key).toString()) ??
     findByteOrderMarkProblem(text) ??
     findPayloadProblem(type, parseMembers(text))
   );
+}
+
+/** Matches the types of holds and releases, and their misspellings. */
+const HOLD_LIKE_PATTERN = /^ *(?:customs?[-_.: ]?(?:hold|release)[ds]?(?:[^a-z]|$)|hold *(?:[.:]|$))/i;
+
+/** A release may have a key in lower case, under which an earlier version took its hold. */
+function findTypeAndKeyProblem(type: string, key: string): string | undefined {
+  if (!needsHoldPermission(type) && HOLD_LIKE_PATTERN.test(type)) {
+    return `type ${JSON.stringify(type)} places and releases no hold; expected customs_hold or customs_release, alone or followed by .NAME`;
+  }
+  return isPlainRelease(type) || (type.startsWith("customs_release") && needsHoldPermission(type))
+    ? undefined
+    : findContainerCaseProblem(key);
+}
+
+function findContainerCaseProblem(identifier: string): string | undefined {
+  const number = identifier.startsWith(BIC_URN_PREFIX) ? identifier.slice(BIC_URN_PREFIX.length) : identifier;
+  const upper = number.replace(/[a-z]/g, (letter) => letter.toUpperCase());
+  if (upper === number || !isContainerNumber(upper)) return undefined;
+  return `the container number ${JSON.stringify(number)} has letters in lower case; expected ${upper}`;
 }
 
 function parseMembers(text: string): Members {
@@ -135,7 +157,9 @@ export function findKeyProblem(key: string): string | undefined {
 }
 
 function findIdentifierProblem(name: string, value: unknown): string | undefined {
-  return getString(value) === "" ? describeMember(name, value, "an identifier") : findKeyProblem(getString(value));
+  const identifier = getString(value);
+  if (identifier === "") return describeMember(name, value, "an identifier");
+  return findKeyProblem(identifier) ?? findContainerCaseProblem(identifier);
 }
 
 function findListProblem(
