@@ -49,9 +49,9 @@ func (f *fixture) requireProofsVerify(shard, key string, positions ...uint64) {
 	}
 }
 
-func TestLevel4CountryUpgradesToTheRuleUnderLoad(t *testing.T) {
+func TestReleasedCountryUpgradesToTheRuleUnderLoad(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ViewCount: 1, FeatureLevel: entry.FeatureLevelProvedFacts}))
+	f := newFixture(t, harness.StartReleasedCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ViewCount: 1, FeatureLevel: entry.FeatureLevelProvedFacts}))
 	f.MustRun("", "shard", "create", "nl/rtm")
 	f.grantNewKey("customs", "append,grant").RequireExitCode(t, 0)
 	f.grantNewKey("carrier", "append,grant").RequireExitCode(t, 0)
@@ -70,6 +70,8 @@ func TestLevel4CountryUpgradesToTheRuleUnderLoad(t *testing.T) {
 			load.WaitForReceipts(20)
 		}
 	}
+	waitForLoads()
+	f.UpgradeProcesses()
 	waitForLoads()
 	if result := f.Run("", "hold", "enforce", "nl/*", "--public-keys", f.getPublicKey("inspector"), "--prepare", filepath.Join(f.directory, "early.json")); !strings.Contains(result.String(), "feature level 5") {
 		t.Fatalf("expected a refusal before finalize: %s", result)
