@@ -21,7 +21,7 @@ func TestProxyPlacesAndReleasesAHold(t *testing.T) {
 		{"hold/place" + query, "", entry.CodeNotFound}, // A GET changes nothing.
 		{"hold/release" + query, postBody, entry.CodeNotFound},
 		{"hold/place?shard=nl/rtn&key=box", postBody, entry.CodeUnknownShard},
-		{"hold/place" + query + "&nmae=tax", postBody, entry.CodeInvalidArgument},
+		{"hold/place" + query + "&names=tax", postBody, entry.CodeInvalidArgument},
 		{"hold/place" + query + "&reason=%22a%22%20%26%20b", postBody, ""},
 		{"hold/release" + query, postBody, ""},
 		{"hold/release" + query, postBody, entry.CodeNotFound},
