@@ -33,6 +33,7 @@ func (s *keyCountingSource) FindKeyRecords(ctx context.Context, keys [][]byte, t
 func TestFirstHoldingsOfAnOldShardSearchNoRowOfAnotherParty(t *testing.T) {
 	const otherRowCount = 100
 	source := &keyCountingSource{Source: memorysource.NewShard(logtest.NewLog(t))}
+	source.Log.Admin.AppendEvent("delivered", "expired", `{}`)
 	source.Log.AdvanceClock(2 * day)
 	source.Log.AppendCheckpoint()
 	for number := range otherRowCount {
@@ -46,11 +47,9 @@ func TestFirstHoldingsOfAnOldShardSearchNoRowOfAnotherParty(t *testing.T) {
 	if page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "importer", position, 5)); len(page.Keys) != 1 {
 		t.Fatalf("Keys = %v, expected only box", page.Keys)
 	}
-	var err error
-	if keyCount := source.keyCount.Load(); keyCount >= otherRowCount {
-		err = fmt.Errorf("holdings of one key waited for searches of %d keys", keyCount)
+	if keyCount := source.keyCount.Load(); keyCount != 0 {
+		t.Errorf("holdings of one key waited for searches of %d keys, expected 0", keyCount)
 	}
-	testutil.ExpectFailure(t, "waited for searches of", err)
 }
 
 func TestContentsOfADepartedContainerLeaveMemory(t *testing.T) {

@@ -17,15 +17,16 @@ const (
 // NewDefinition returns the view's definition.
 func NewDefinition() view.Definition {
 	return view.Definition{
-		Name:          Name,
-		Version:       Version,
-		Reduce:        reduceEvent,
-		ReduceErased:  true,
-		GetRetention:  rules.GetRetention,
-		MinRetention:  EndedRetention,
-		IsPinned:      rules.HasLateFinalEvent,
-		LocatePayload: rules.LocateLastPayload,
-		NewIndex:      func() view.Index { return &index{} },
+		Name:              Name,
+		Version:           Version,
+		Reduce:            reduceEvent,
+		ReduceErased:      true,
+		GetRetention:      rules.GetRetention,
+		MinRetention:      EndedRetention,
+		IsPinned:          rules.HasLateFinalEvent,
+		LocatePayload:     rules.LocateLastPayload,
+		TracksRemovedKeys: true,
+		NewIndex:          func() view.Index { return &index{} },
 	}
 }
 

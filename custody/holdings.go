@@ -35,8 +35,8 @@ func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, part
 // ListHoldingsAfter returns the first keys after afterKey whose Shipment.Holder is party, up to
 // maxCount. It waits and is refused like [view.View.Get]. Each call visits all of the party's rows.
 //
-// Once the shard is older than EndedRetention, it first reads the histories of the rows that are new
-// since the last call, which needs a majority of the replicas. If ctx ends meanwhile, the error is
+// It first reads the histories of the rows that are new since the last call and whose keys have had a row
+// removed, which needs a majority of the replicas. If ctx ends meanwhile, the error is
 // [ErrIndexIncomplete]. It covers the same shards as [GetShipment].
 func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
 	if err := epcis.CheckQueryKey(party); err != nil {
@@ -131,7 +131,7 @@ func runScan(ctx context.Context, v *view.View, minPosition uint64, scan *holdin
 		case scan.isComplete():
 			scan.stopScan()
 			// A shard's first rows can expire during the scan.
-			if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, scan.shard, EndedRetention); err != nil || !mayHaveExpired || scan.history != nil {
+			if hasRemoved, err := hasRemovedKeys(ctx, v, scan.shard, positions[scan.shard]); err != nil || !hasRemoved || scan.history != nil {
 				if err == nil {
 					startMaintenance(v, []entry.ShardName{scan.shard})
 				}
@@ -161,7 +161,7 @@ type holdingsScan struct {
 	changedKeys, removedKeys []string
 	// unlinkedKeys are those of index.notifyUnlinked. Only ReadStoredRows uses them.
 	unlinkedKeys []string
-	// history is nil if no row can have expired. Otherwise it covers every change before those.
+	// history is nil if no row has been removed. Otherwise it covers every change before those.
 	history *historyIndex
 	// changed has the normalized keys whose holders history may not give, because they or their ancestors
 	// have changed or lack facts. The value is true if any party may be the holder.

@@ -167,9 +167,7 @@ func (i *index) normalizeKey(key string) string {
 }
 
 func (i *index) OnChange(change view.Change) {
-	if i.undo.recordChange(change); len(change.OldState) == 0 {
-		i.joins.recordCreation(change.KeyHash)
-	}
+	i.undo.recordChange(change)
 	// reduceEvent wrote the states, so they decode.
 	oldState, _ := rules.DecodeState(change.OldState)
 	newState, _ := rules.DecodeState(change.NewState)

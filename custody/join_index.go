@@ -13,12 +13,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-const (
-	// maxJoinCount bounds the joinIndexes of one shard.
-	maxJoinCount = 64
-	// maxAbsentCount bounds the absentKeys of all members of a joinIndex, at about 150 MB.
-	maxAbsentCount = 4 << 20
-)
+// maxJoinCount bounds the joinIndexes of one shard.
+const maxJoinCount = 64
 
 // joinIndex has, for several shards of one view, the expired rows of the needed keys: those with a row in any of the
 // shards, and their ancestors. It is exact for each needed key that is neither in uncheckedKeys nor being checked.
@@ -32,7 +28,7 @@ type joinIndex struct {
 	// refreshLock admits one refresh at a time, and guards each member's listedPosition.
 	refreshLock *semaphore.Weighted
 
-	// mutex guards the fields below, and the members' maps.
+	// mutex guards the fields below.
 	mutex sync.Mutex
 	// uncheckedKeys maps a normalized key to true if its histories must be read, or to false if it may only be no longer needed.
 	uncheckedKeys map[string]bool
@@ -41,9 +37,9 @@ type joinIndex struct {
 	// shipmentsByRow has each of shipments under the key hashes of its rows in those shards.
 	shipmentsByRow map[entry.KeyHash]*completeShipment
 	terms          view.TermIndex
-	// concurrentChanges is not nil while a refresh reads histories. It maps each key hash that has got a row or an erasure meanwhile to true for the latter.
-	concurrentChanges map[entry.KeyHash]bool
-	traversals        []*joinTraversal
+	// concurrentErasures is not nil while a refresh reads histories. It has the key hashes that a tombstone has named meanwhile.
+	concurrentErasures map[entry.KeyHash]bool
+	traversals         []*joinTraversal
 	// failure is the error of the last round of a refresh, unless its context had ended.
 	failure error
 }
@@ -56,8 +52,6 @@ type joinMember struct {
 	index   *index
 	// The rows that were created after listedPosition and up to startPosition are still to be added to uncheckedKeys.
 	listedPosition, startPosition uint64
-	// absentKeys has hashes of needed keys that have no row in the shard, in memory or expired, under any spelling.
-	absentKeys map[entry.KeyHash]struct{}
 }
 
 func (m *joinMember) hashKey(key string) entry.KeyHash { return entry.HashKey(m.shardID, []byte(key)) }
@@ -85,34 +79,11 @@ func (l *joinMemberships) visitLocked(visit func(*joinMember)) {
 	}
 }
 
-// isAbsent reports whether a normalized key is known to have no row, in memory or expired. The shard must be frozen.
-func (l *joinMemberships) isAbsent(key string) (isAbsent bool) {
-	l.visitLocked(func(m *joinMember) {
-		_, found := m.absentKeys[m.hashKey(key)]
-		isAbsent = isAbsent || found
-	})
-	return isAbsent
-}
-
-// recordCreation handles a new row, which may have no key.
-func (l *joinMemberships) recordCreation(keyHash entry.KeyHash) {
-	l.visitLocked(func(m *joinMember) { m.removeAbsence(keyHash, false) })
-}
-
-func (m *joinMember) removeAbsence(keyHash entry.KeyHash, isErased bool) {
-	if delete(m.absentKeys, keyHash); m.join.concurrentChanges != nil {
-		m.join.concurrentChanges[keyHash] = m.join.concurrentChanges[keyHash] || isErased
-	}
-}
-
 // recordChange handles a row that has gained its key or a parent, or with isRemoval has lost its key and oldFacts.
 func (l *joinMemberships) recordChange(spelling []byte, isRemoval bool, oldFacts rules.FactList) {
 	var overflowed []*joinIndex
 	l.visitLocked(func(m *joinMember) {
 		key := epcis.NormalizeIdentifier(string(spelling))
-		if key != string(spelling) {
-			m.removeAbsence(m.hashKey(key), false)
-		}
 		if m.join.uncheckedKeys[key] = true; isRemoval {
 			m.join.recordLostFacts(key, oldFacts)
 		}
@@ -127,7 +98,9 @@ func (l *joinMemberships) recordChange(spelling []byte, isRemoval bool, oldFacts
 
 func (l *joinMemberships) recordErasure(keyHash entry.KeyHash) {
 	l.visitLocked(func(m *joinMember) {
-		m.removeAbsence(keyHash, true)
+		if m.join.concurrentErasures != nil {
+			m.join.concurrentErasures[keyHash] = true
+		}
 		if shipment := m.join.shipmentsByRow[keyHash]; shipment != nil {
 			m.join.removeShipment(shipment)
 			m.join.uncheckedKeys[shipment.key] = true

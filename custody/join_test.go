@@ -189,9 +189,7 @@ func TestJoinIndexDropsErasedAndUnneededKeys(t *testing.T) {
 	requireCandidates("ended")
 	expireKeys(shards[1].Log, "ended", "erased")
 	join := requireCandidates()
-	for _, member := range join.members {
-		if count := len(join.shipments) + len(join.shipmentsByRow) + len(join.uncheckedKeys) + len(member.absentKeys); count != 0 {
-			t.Errorf("the index has %d elements with those of %s, expected 0", count, member.shard)
-		}
+	if count := len(join.shipments) + len(join.shipmentsByRow) + len(join.uncheckedKeys); count != 0 {
+		t.Errorf("the index has %d elements, expected 0", count)
 	}
 }

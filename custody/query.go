@@ -14,9 +14,9 @@ import (
 // is nil if the key has no event or its row has expired; the key's history tells which. It waits
 // and is refused like [view.View.Get]. It covers every spelling of a GS1 identifier.
 //
-// The answer includes what expired rows of the key and of its containers had. Once the shard is
-// older than EndedRetention it can therefore need a majority of the replicas, like [view.View.CompleteRows].
-// So does an answer that depends on facts past MaxFactCount, or on an erased container.
+// The answer includes what expired rows of the key and of its containers had. If one of those has had a row
+// removed, it needs a majority of the replicas, like [view.View.CompleteRows]. So does an answer that depends on
+// facts past MaxFactCount, or on an erased container.
 //
 // The answer for a port covers its country's shard if that took the port's earlier events, so v must hold both.
 func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (shipment *Shipment, position uint64, err error) {
@@ -49,7 +49,7 @@ func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName
 		return nil, 0, err
 	}
 	shipment := merger.GetShipment(key)
-	if mayHaveExpired, err := v.MayHaveExpiredRows(ctx, shard, EndedRetention); err != nil || mayHaveExpired || len(merger.IncompleteKeys) != 0 {
+	if removed, err := v.GetRemovedKeys(ctx, shard); err != nil || removed.MayContain([]byte(key), row.Position) || len(merger.IncompleteKeys) != 0 {
 		return nil, 0, err
 	}
 	return shipment, row.Position, nil

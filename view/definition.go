@@ -51,7 +51,7 @@ type Definition struct {
 	// The field counts as entry.MaxEntryBytes toward MaxStateSize.
 	LocatePayload func(state []byte) (offset int, position uint64)
 	// TracksRemovedKeys keeps the hashes of the keys whose rows have expired or been erased, at about 4 bytes each, in
-	// the CacheDirectory or else in memory. [View.CompleteRows] then asks the replicas only about those keys. Attesters
+	// the CacheDirectory or else in memory. [View.CompleteRows] then asks the replicas only about expired keys. Attesters
 	// publish the set, which they can compute only by a replay, so raise Version when you set it.
 	TracksRemovedKeys bool
 	// NewIndex, if set, returns an empty secondary index for one shard.

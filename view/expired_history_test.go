@@ -43,8 +43,12 @@ func (s evictedRecordSource) FindKeyRecords(ctx context.Context, keys [][]byte, 
 }
 
 func TestCompleteRowsReadsOnlyKeysWithExpiredRows(t *testing.T) {
-	for _, keyCount := range []int{2, 3, 60} {
-		f := newFixture(t)
+	for _, test := range []struct {
+		keyCount          int
+		tracksRemovedKeys bool
+	}{{2, false}, {3, false}, {2, true}, {3, true}, {60, true}} {
+		f, keyCount := newFixture(t), test.keyCount
+		f.definition.TracksRemovedKeys = test.tracksRemovedKeys
 		source, expectedStates := evictedRecordSource{f.Source, map[uint64]bool{}}, map[string]string{}
 		for index := range keyCount {
 			key := fmt.Sprint("key", index)
@@ -63,7 +67,7 @@ func TestCompleteRowsReadsOnlyKeysWithExpiredRows(t *testing.T) {
 		for key := range expectedStates {
 			rows[key] = v.getAtHead(key)
 		}
-		testutil.RequireNoError(t, v.CompleteRows(t.Context(), testShard, rows, 30*day))
+		testutil.RequireNoError(t, v.CompleteRows(t.Context(), testShard, rows))
 		for key, expected := range expectedStates {
 			if state := string(rows[key].State); state != expected {
 				t.Errorf("%s of %d keys has state %q, expected %q", key, keyCount, state, expected)

@@ -18,7 +18,6 @@ type expirySweep struct {
 
 // expireRows applies a checkpoint with the given timestamp. Nothing may be staged.
 func (t *table) expireRows(timestamp int64) {
-	t.expirySpan.addCheckpoint(timestamp)
 	t.publishChanges(func(position uint64) {
 		t.expiredThrough = timestamp
 		if t.store.ExpireRows(position, convertToUnixSeconds(timestamp)) && t.sweep.done == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
 // A view that replays a compacted log may lack the payload that pinned a row, and so removes that row at its deadline. Other views converge
@@ -58,8 +59,8 @@ func (r *rowRebuild) restartExpiredRow(ctx context.Context, record *client.Recor
 	if r.table.definition.IsPinned == nil || !r.isExpired(record.Timestamp) {
 		return nil
 	}
-	times, err := getCheckpointTimes(ctx, r.table.source, []uint64{r.row.FirstPosition, record.Position})
-	if err != nil || !r.isExpired(times[1]) {
+	timestamp, err := getLastCheckpointTime(ctx, r.table.source, r.row.FirstPosition, record.Position)
+	if err != nil || !r.isExpired(timestamp) {
 		return err
 	}
 	if r.wholeHistory == nil {
@@ -70,6 +71,20 @@ func (r *rowRebuild) restartExpiredRow(ctx context.Context, record *client.Recor
 	}
 	r.row = snapshot.Row{KeyHash: r.row.KeyHash, FirstPosition: record.Position}
 	return nil
+}
+
+// getLastCheckpointTime returns the timestamp of the latest checkpoint from one position to another, or 0 if there is none.
+// Replicas evict no checkpoint.
+func getLastCheckpointTime(ctx context.Context, source viewsource.Source, from, to uint64) (int64, error) {
+	checkpoints, err := source.FindPositions(ctx, entry.KindCheckpoint, from, to)
+	if err != nil || len(checkpoints) == 0 {
+		return 0, err
+	}
+	records, err := source.GetRecords(ctx, checkpoints[len(checkpoints)-1:])
+	if err != nil {
+		return 0, err
+	}
+	return records[0].Timestamp, nil
 }
 
 // getVerifiedRow returns the row whose HistoryHash covers all records that r has reduced.

@@ -41,11 +41,18 @@ func (t *table) listRemovedKeys(record *client.Record) (keyHashes []entry.KeyHas
 		// A key without a row counts too, since a pin may keep its row in another view.
 		for _, target := range record.Entry.Tombstone.Targets {
 			if target.Position == 0 {
-				keyHashes = append(keyHashes, target.KeyHash)
+				keyHashes = append(keyHashes, convertToErasedHash(target.KeyHash))
 			}
 		}
 	}
 	return keyHashes
+}
+
+// convertToErasedHash returns the member of the set that stands for the erasure of a whole key. It differs
+// from the key's own hash, since the erased events add nothing to the result of CompleteRows.
+func convertToErasedHash(keyHash entry.KeyHash) entry.KeyHash {
+	keyHash[0] = ^keyHash[0]
+	return keyHash
 }
 
 // addRemovedKeys precedes the changes of record. The next commit must have the record's position.
@@ -105,10 +112,9 @@ func (s *shardView) newRemovedKeysOptions() removedkeys.Options {
 
 func (s *shardView) getRemovedKeysName() string { return s.id.String() + ".removed" }
 
-// mayHaveRemovedRow reports whether keyHash may have an event outside the row that a read at position has returned.
-// It accepts a nil receiver.
-func (r *removedKeys) mayHaveRemovedRow(keyHash entry.KeyHash, position uint64) bool {
-	// The shard may have started afresh since that read.
+// mayHaveMember reports whether an entry up to position may have added keyHash. It accepts a nil receiver.
+func (r *removedKeys) mayHaveMember(keyHash entry.KeyHash, position uint64) bool {
+	// The shard may have started afresh since the read that returned position.
 	return r == nil || r.position.Load() < position || r.MayContain(keyHash)
 }
 
@@ -152,8 +158,9 @@ func (k RemovedKeys) IsEmpty(position uint64) bool {
 	return status.IsComplete && status.KeyCount == 0
 }
 
-// MayContain reports whether key may have an event, up to position, outside the row that an earlier read at that
+// MayContain reports whether key may have an event, erased or not, outside the row that an earlier read at
 // position has returned. If not, [View.CompleteRows] leaves that row as it is. It asks no replica, but may read the disk.
 func (k RemovedKeys) MayContain(key []byte, position uint64) bool {
-	return k.shard.table.removed.Load().mayHaveRemovedRow(entry.HashKey(k.shard.id, key), position)
+	removed, keyHash := k.shard.table.removed.Load(), entry.HashKey(k.shard.id, key)
+	return removed.mayHaveMember(keyHash, position) || removed.mayHaveMember(convertToErasedHash(keyHash), position)
 }

@@ -47,7 +47,7 @@ func (v *testView) getShardView() *shardView { return v.shards.Load().byName[tes
 // getCompleteState returns the state of all of the key's events.
 func (v *testView) getCompleteState(key string) string {
 	rows := map[string]Row{key: v.getAtHead(key)}
-	testutil.RequireNoError(v.fixture.t, v.CompleteRows(context.Background(), testShard, rows, day))
+	testutil.RequireNoError(v.fixture.t, v.CompleteRows(context.Background(), testShard, rows))
 	return string(rows[key].State)
 }
 
@@ -209,6 +209,8 @@ func TestCompleteRowsSearchesOnlyForRemovedKeys(t *testing.T) {
 	testutil.RunBubble(t, func(t *testing.T) {
 		f := newRemovingFixture(t)
 		f.appendExpiredRow()
+		f.admin.AppendEvent("plain", "absent", "e3")
+		f.admin.EraseKey("absent")
 		f.Log.AppendCheckpoint()
 		source := &searchCountingSource{Source: f.Source}
 		v := f.openView(source, Options{})

@@ -27,7 +27,6 @@ const viewProgressInterval = 2 * time.Second
 
 type viewFlags struct {
 	listenAddress, metricsAddress string
-	indexesHoldings               bool
 	options                       view.Options
 }
 
@@ -59,7 +58,9 @@ If its key holds a leaf grant with the attest permission, it also attests snapsh
 	set.IntVar(&flags.options.MinAttestationCount, "min-attestations", view.DefaultMinAttestationCount, "`COUNT` of matching attestations that a snapshot needs")
 	set.Uint64Var(&flags.options.MaxReplayLength, "max-replay-length", view.DefaultMaxReplayLength, "wait for a snapshot rather than replay more than `COUNT` entries")
 	set.BoolVar(&flags.options.IgnoreSnapshots, "ignore-snapshots", false, "replay from the genesis, trusting no attester")
-	set.BoolVar(&flags.indexesHoldings, "index-holdings", false, "index expired rows from the start, not from the first holdings; it searches the replicas for every row")
+	set.Bool("index-holdings", false, "")
+	// The flag exists, so MarkDeprecated cannot fail.
+	_ = set.MarkDeprecated("index-holdings", "a view now knows its removed keys; omit it")
 	requireFlags(command, "listen")
 	return command
 }
@@ -85,9 +86,6 @@ func (app *application) runView(ctx context.Context, patterns []string, flags *v
 	// loadMaxStaleness has validated the limit.
 	if err := app.followMaxStaleness(ctx, func(limit time.Duration) { _ = v.SetMaxStaleness(limit) }); err != nil {
 		return errors.Join(err, v.Close())
-	}
-	if flags.indexesHoldings {
-		custody.IndexHoldings(v)
 	}
 	options.Logger.Info("view is listening", "address", options.Listener.Addr().String())
 	return errors.Join(app.superviseView(ctx, v, shards, options.FollowedCountries, flags.metricsAddress, options.Logger), v.Close())

@@ -27,7 +27,6 @@ func TestExpiredCandidatesNeedThePermissionInEveryShard(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler), Listener: listener, NewHandler: func(v *view.View) http.Handler { return NewHandler(logClient, v) },
 	}))
 	t.Cleanup(func() { _ = v.Close() })
-	custody.IndexHoldings(v)
 	addresses := []string{listener.Addr().String()}
 	source := Source{Client: &Client{Log: logClient, Timeout: time.Minute}, Addresses: map[entry.ShardName][]string{"nl/ams": addresses, "nl/rtm": addresses}}
 	candidates, err := source.ListExpiredCandidates(t.Context(), view.Positions{"nl/ams": otherLog.GetPosition(), "nl/rtm": cluster.Log.GetPosition()}, "carrier")

@@ -3,6 +3,7 @@ package memorysource
 import (
 	"bytes"
 	"context"
+	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -121,6 +122,8 @@ func (s *Source) PublishSnapshot(_ context.Context, _ uint64, manifest *snapshot
 type Attester struct {
 	*Source
 	Writer *logtest.Writer
+	// writerMutex orders the attestations of a snapshot's parts.
+	writerMutex sync.Mutex
 }
 
 // GetPublicKey implements viewsource.Source.
@@ -137,6 +140,8 @@ func (a *Attester) PublishSnapshot(ctx context.Context, grant uint64, manifest *
 	if err := a.Source.PublishSnapshot(ctx, grant, manifest, encodeChunks); err != nil {
 		return err
 	}
+	a.writerMutex.Lock()
+	defer a.writerMutex.Unlock()
 	a.Writer.Append(viewsource.NewAttestation(manifest))
 	a.Publish()
 	return nil
