@@ -1,5 +1,5 @@
-// Package epcis maps GS1 EPCIS 2.0 JSON documents to log events, and reads custody facts back
-// from their payloads.
+// Package epcis maps GS1 EPCIS documents to log events, and reads custody facts back from their
+// payloads. Events in EPCIS 1.2 or 2.0 XML are first converted to EPCIS 2.0 JSON.
 //
 // One EPCIS event becomes one log event for each object that it names. The key is the object's
 // normalized identifier and the type is the business step. The first key's payload is the whole
@@ -12,6 +12,7 @@
 package epcis
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
@@ -66,7 +67,7 @@ type Document struct {
 	checkErrs []error
 }
 
-// ReadDocument reads and validates an EPCISDocument or an EPCISQueryDocument in UTF-8 JSON. An
+// ReadDocument reads and validates an EPCISDocument or an EPCISQueryDocument in JSON or XML. An
 // error names the line or the event that is invalid.
 func ReadDocument(reader io.Reader) (*Document, error) {
 	document, err := ReadUncheckedDocument(reader)
@@ -89,14 +90,20 @@ func (document *Document) GetCheckError(index int) error {
 
 // ReadUncheckedDocument is ReadDocument that leaves the checks of CheckEvents to GetCheckError, for a document that may be saved already.
 func ReadUncheckedDocument(reader io.Reader) (*Document, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, textinput.NewDecoder()), MaxDocumentBytes+1))
+	buffered := bufio.NewReader(reader)
+	prefix, err := buffered.Peek(utf8.UTFMax)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	hasByteOrderMark := textinput.HasByteOrderMark(prefix)
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(buffered, textinput.NewDecoder()), MaxDocumentBytes+1))
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > MaxDocumentBytes {
 		return nil, fmt.Errorf("the document exceeds %d bytes; split its eventList", MaxDocumentBytes)
 	}
-	document, err := parseDocument(data)
+	document, err := parseDocument(data, hasByteOrderMark)
 	if err != nil {
 		return nil, err
 	}
@@ -163,9 +170,9 @@ func (event *LogEvent) checkLimits() error {
 	return (&entry.Entry{Kind: entry.KindEvents, Grant: math.MaxUint64, Sequence: math.MaxUint64, Events: events}).ValidateFields()
 }
 
-func parseDocument(data []byte) (*Document, error) {
+func parseDocument(data []byte, hasByteOrderMark bool) (*Document, error) {
 	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("<")) {
-		return nil, errors.New("the document is XML; convert it to EPCIS 2.0 JSON")
+		return parseXMLDocument(data, hasByteOrderMark)
 	}
 	if !utf8.Valid(data) {
 		return nil, errors.New("the document is not valid UTF-8; save it as UTF-8")

@@ -125,7 +125,7 @@ func TestKeysFallBackWithoutAnInstance(t *testing.T) {
 func TestInvalidDocumentNamesTheCause(t *testing.T) {
 	for document, expected := range map[string]string{
 		"{\n\"type\":\n}":                                          "line 3",
-		`<epcis:EPCISDocument/>`:                                   "is XML",
+		`<epcis:EPCISDocument/>`:                                   "undeclared namespace prefix",
 		"{\"type\":\"\xff\"}":                                      "not valid UTF-8",
 		`{"key":"k","type":"loaded"}`:                              `type is "loaded"`,
 		`{"type":"EPCISDocument"}`:                                 "no eventList",

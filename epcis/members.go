@@ -94,7 +94,7 @@ func narrowMembers(members []member, subject subject) []member {
 			for _, index := range subject.repeatedIndexes {
 				elements = append(elements, member.elements[index])
 			}
-			member.value = fmt.Appendf(nil, "[%s]", bytes.Join(elements, []byte(",")))
+			member.value = encodeArray(elements)
 		} else if isObjectList(member.name) {
 			continue
 		}
@@ -123,10 +123,14 @@ func removeCopiedElements(members, addedMembers []member, subjects []subject) []
 			}
 		}
 		if len(remaining) != len(list.elements) {
-			members[memberIndex] = newMember(list.name, fmt.Appendf(nil, "[%s]", bytes.Join(remaining, []byte(","))))
+			members[memberIndex] = newMember(list.name, encodeArray(remaining))
 		}
 	}
 	return append(members, slices.DeleteFunc(slices.Clone(addedMembers), func(added member) bool { return isObjectList(added.name) })...)
+}
+
+func encodeArray(elements [][]byte) []byte {
+	return fmt.Appendf(nil, "[%s]", bytes.Join(elements, []byte(",")))
 }
 
 func encodeString(text string) []byte {

@@ -89,7 +89,7 @@ It exits with 4 if any outcome is unknown, else with 2 if a line is invalid, els
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.format, "format", formatJSONLines, "input `FORMAT`: jsonl, or epcis for an EPCIS 2.0 JSON document")
+	flags.StringVar(&options.format, "format", formatJSONLines, "input `FORMAT`: jsonl, or epcis for an EPCIS document in JSON or XML")
 	flags.BoolVar(&options.isAtomic, "atomic", false, "append all events as one entry, or none")
 	flags.StringVar(&options.outboxDirectory, "outbox-directory", "", "queue the events durably in `DIRECTORY`, so that running the command again appends nothing twice")
 	flags.BoolVar(&options.refusesUnauthorized, "refuse-unauthorized", false, "take the events that no live grant allows out of the outbox's queue")

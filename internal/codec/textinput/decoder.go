@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	utf8Mark = "\uFEFF"
+	utf8Mark         = "\uFEFF"
+	littleEndianMark = "\xFF\xFE"
+	bigEndianMark    = "\xFE\xFF"
 	// invalidByte occurs in no valid UTF-8.
 	invalidByte = 0xFF
 )
@@ -20,6 +22,11 @@ const (
 // Invalid UTF-16 becomes invalid UTF-8, for the caller to refuse. The decoders of x/text write
 // U+FFFD instead, which makes distinct texts equal.
 func NewDecoder() transform.Transformer { return &decoder{} }
+
+// HasByteOrderMark reports whether data starts with a mark that NewDecoder removes.
+func HasByteOrderMark(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(utf8Mark)) || bytes.HasPrefix(data, []byte(littleEndianMark)) || bytes.HasPrefix(data, []byte(bigEndianMark))
+}
 
 type decoder struct {
 	hasStarted bool
@@ -35,9 +42,9 @@ func (d *decoder) Transform(destination, source []byte, atEOF bool) (writtenCoun
 	case d.hasStarted:
 	case len(source) < len(utf8Mark) && !atEOF:
 		return 0, 0, transform.ErrShortSrc
-	case bytes.HasPrefix(source, []byte{0xFF, 0xFE}):
+	case bytes.HasPrefix(source, []byte(littleEndianMark)):
 		d.byteOrder, markSize = binary.LittleEndian, 2
-	case bytes.HasPrefix(source, []byte{0xFE, 0xFF}):
+	case bytes.HasPrefix(source, []byte(bigEndianMark)):
 		d.byteOrder, markSize = binary.BigEndian, 2
 	case bytes.HasPrefix(source, []byte(utf8Mark)):
 		markSize = len(utf8Mark)
