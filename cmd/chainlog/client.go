@@ -43,9 +43,14 @@ func (app *application) loadSigner() (*entry.Signer, error) {
 // openClient returns the invocation's client, which is closed when the command returns. It logs
 // only warnings, such as a source that sent invalid data.
 func (app *application) openClient() (*client.Client, error) {
-	if app.logClient != nil {
-		return app.logClient, nil
+	var err error
+	if app.logClient == nil {
+		app.logClient, err = createClient(app)
 	}
+	return app.logClient, err
+}
+
+func createClient(app *application) (*client.Client, error) {
 	config, err := app.loadConfig()
 	if err != nil {
 		return nil, err
@@ -55,8 +60,7 @@ func (app *application) openClient() (*client.Client, error) {
 		return nil, err
 	}
 	options.Timeout, options.Logger = app.timeout, app.newLevelLogger(slog.LevelWarn)
-	app.logClient, err = client.New(options)
-	return app.logClient, err
+	return client.New(options)
 }
 
 func (app *application) closeClient() {

@@ -91,7 +91,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newDemoCommand(app), newDevCommand(app), newVersionCommand(app))
 	addCommandGroup(root, "Writing and reading the log:",
 		newAppendCommand(app), newCompactCommand(app), newEraseCommand(app), newHistoryCommand(app),
-		newProxyCommand(app), newReadCommand(app))
+		newProxyCommand(app), newReadCommand(app), newSinkCommand(app))
 	addCommandGroup(root, "Views:",
 		newCheckpointCommand(app), newCheckpointsCommand(app), newDigestCommand(app), newGetCommand(app),
 		newHoldingsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app))
