@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -263,10 +262,8 @@ func (app *application) printMatch(match audit.Match) error {
 		for _, index := range match.EventIndexes {
 			app.printHistoryEvent(match.Shard, record, index, true)
 		}
-	case app.isJSON:
-		app.writeOutput(append(fmt.Appendf(nil, `{"shard":%q,`, match.Shard), appendRecordJSON(nil, record)[1:]...))
 	default:
-		app.writeOutput(appendRecordText(fmt.Appendf(nil, "%s ", match.Shard), record))
+		app.writeOutput(appendShardRecord(nil, match.Shard, record, app.isJSON))
 	}
 	return app.flushOutput()
 }

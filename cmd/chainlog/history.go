@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 func newHistoryCommand(app *application) *cobra.Command {
 	var minPosition uint64
 	var allowIncomplete bool
+	var times timeRange
 	command := &cobra.Command{
 		Use:   "history SHARDS KEY",
 		Short: "Print the events of one key",
@@ -27,7 +29,7 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			ctx, key := command.Context(), arguments[1]
 			if key == "" {
 				return newUsageError("the key is empty")
-			} else if err := epcis.CheckQueryKey(key); err != nil {
+			} else if err := cmp.Or(epcis.CheckQueryKey(key), times.checkOrder()); err != nil {
 				return err
 			}
 			named, covered, err := app.resolveReadShards(command, arguments[0])
@@ -56,8 +58,9 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				if err != nil {
 					return err
 				}
-				app.printHistoryEvent(event.Shard, &event.Record, event.Index, len(covered) > 1)
-				eventCount++
+				if eventCount++; times.containsTimestamp(event.Timestamp) {
+					app.printHistoryEvent(event.Shard, &event.Record, event.Index, len(covered) > 1)
+				}
 			}
 			if eventCount == 0 {
 				app.printNotice("%s has no event with key %q", arguments[0], key)
@@ -65,6 +68,7 @@ An erased event shows only its type and the position of its tombstone.` + shards
 			return nil
 		},
 	}
+	times.addFlags(command.Flags())
 	addMinPositionFlag(command, &minPosition)
 	command.Flags().BoolVar(&allowIncomplete, "allow-incomplete", false, "accept one replica's list, which can omit events, while a shard has no majority")
 	return command

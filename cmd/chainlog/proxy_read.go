@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,10 +30,10 @@ type readRoute struct {
 
 var readRoutes = map[string]readRoute{
 	"/v1/get":       {newGetCommand, []string{"shard", "key"}, []string{"min_position"}, false},
-	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position"}, false},
+	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position", "since", "until"}, false},
 	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after", "after_base64"}, false},
-	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to"}, false},
-	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after"}, true},
+	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to", "since", "until", "types"}, false},
+	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after", "since", "types"}, true},
 }
 
 // parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.
@@ -105,8 +106,11 @@ func (r readRoute) runCommand(app *application, request *http.Request, body *res
 		query.Set("follow", "true")
 	}
 	for name := range query {
-		if err := command.Flags().Set(strings.ReplaceAll(name, "_", "-"), query.Get(name)); err != nil {
+		flag := command.Flags().Lookup(strings.ReplaceAll(name, "_", "-"))
+		if err := command.Flags().Set(flag.Name, query.Get(name)); err != nil && strings.Contains(flag.Value.Type(), "int") {
 			return newUsageError("parameter %s is %.40q; expected a decimal number", name, query.Get(name))
+		} else if err != nil {
+			return newUsageError("parameter %s is %.40q: %v", name, query.Get(name), errors.Unwrap(err))
 		}
 	}
 	if r.isSubscription {

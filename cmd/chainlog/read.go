@@ -5,17 +5,15 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
-
-// formatChunkSize is the number of records that one goroutine formats.
-const formatChunkSize = 256
 
 type readOptions struct {
 	from, to    uint64
@@ -23,42 +21,51 @@ type readOptions struct {
 	minPosition uint64
 	isFollowing bool
 	node        string
+	times       timeRange
+	// typePrefixes, unless it is empty, selects the entries with an event whose type has one of them.
+	typePrefixes []string
+	cursors      *cursorFile
+	// printsShard starts each line with the shard's name.
+	printsShard bool
 }
 
 func newReadCommand(app *application) *cobra.Command {
 	var options readOptions
-	var afterText string
+	var afterText, cursorPath string
 	command := &cobra.Command{
-		Use:   "read SHARD",
+		Use:   "read SHARDS",
 		Short: "Print verified entries",
 		Long: `Prints a shard's entries in order, each after checking its hashes, signature and authority against a
 head that a majority of the replicas signed. It covers every entry acknowledged before the call.
 Without a majority it stops at the latest signed head, and says so on standard error.
+With 'nl/*' it prints one shard after the other, and with --follow all at once.
 
-To resume, give the position and chain hash of the last entry that you have processed to --after. If a
-restore has lost that entry, it exits with 5.`,
+To resume, use --cursor-file, or give the position and chain hash of the last entry that you have
+processed to --after. If a restore has lost that entry, it exits with 5.`,
 		Example: `  chainlog read nl/rtm
-  chainlog read NLRTM --from 1000 --follow --json`,
+  chainlog read NLRTM --from 1000 --follow --json
+  chainlog read 'nl/*' --since 8h --types customs_ --cursor-file shift.cursor`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if options.to != 0 && options.to < options.from {
-				return newUsageError("--to is %d, below --from %d", options.to, options.from)
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			_, options.printsShard = parseWildcard(arguments[0])
+			if err := checkReadFlags(command.Flags(), &options); err != nil {
+				return err
+			} else if options.printsShard && app.acceptSubscription != nil {
+				return newUsageError("a subscription takes one shard, since a cursor belongs to one")
 			}
 			if command.Flags().Changed("after") {
-				if command.Flags().Changed("from") {
-					return newUsageError("--after and --from exclude each other")
-				}
-				var err error
 				if options.after, err = client.ParseCursor(afterText); err != nil {
 					return err
 				}
-				options.from = 0
 			}
-			shard, err := app.resolveShard(command.Context(), arguments[0])
-			if err != nil {
-				return err
+			if cursorPath != "" {
+				if options.cursors, err = openCursorFile(cursorPath, options.times.since.instant); err != nil {
+					return err
+				}
+				defer options.cursors.lock.Close()
+				options.times.since.instant = options.cursors.content.Since
 			}
-			err = app.readShard(command.Context(), shard, options)
+			err = readShards(command.Context(), app, arguments[0], options)
 			if options.isFollowing && entry.GetCode(err) == entry.CodeCanceled {
 				return nil
 			}
@@ -68,11 +75,83 @@ restore has lost that entry, it exits with 5.`,
 	flags := command.Flags()
 	flags.Uint64Var(&options.from, "from", entry.GenesisPosition, "first `POSITION` to print")
 	flags.StringVar(&afterText, "after", "", "resume after the entry with `POSITION:CHAIN_HASH`")
+	flags.StringVar(&cursorPath, "cursor-file", "", "resume after the entries in `FILE`, and store each shard's progress there")
 	flags.Uint64Var(&options.to, "to", 0, "last `POSITION` to print (default: the head)")
+	flags.StringSliceVar(&options.typePrefixes, "types", nil, "print only entries with an event whose type starts with one of these `PREFIXES`; --json adds tombstones")
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep printing new entries until interrupted")
 	flags.StringVar(&options.node, "node", "", "read only from the replica on this `NODE`")
+	options.times.addFlags(flags)
 	addMinPositionFlag(command, &options.minPosition)
 	return command
+}
+
+func checkReadFlags(flags *pflag.FlagSet, options *readOptions) error {
+	for _, pair := range [][2]string{{"after", "from"}, {"after", "cursor-file"}, {"from", "cursor-file"}, {"follow", "until"}} {
+		if flags.Changed(pair[0]) && flags.Changed(pair[1]) {
+			return newUsageError("--%s and --%s exclude each other", pair[0], pair[1])
+		}
+	}
+	for _, name := range []string{"from", "after", "to", "min-position", "node"} {
+		if options.printsShard && flags.Changed(name) {
+			return newUsageError("--%s needs one shard, not a wildcard", name)
+		}
+	}
+	if options.to != 0 && options.to < options.from {
+		return newUsageError("--to is %d, below --from %d", options.to, options.from)
+	} else if flags.Changed("types") && (len(options.typePrefixes) == 0 || slices.Contains(options.typePrefixes, "")) {
+		return newUsageError("--types has an empty prefix")
+	}
+	for index, prefix := range options.typePrefixes {
+		options.typePrefixes[index] = cmp.Or(strings.TrimSpace(prefix), prefix)
+	}
+	return options.times.checkOrder()
+}
+
+func readShards(ctx context.Context, app *application, pattern string, options readOptions) error {
+	shards, err := app.resolveShards(ctx, pattern)
+	if err != nil {
+		return err
+	}
+	readShard := func(ctx context.Context, shard entry.ShardName) error { return app.readShard(ctx, shard, options) }
+	if options.isFollowing {
+		return followShards(ctx, app.logClient, pattern, shards, readShard)
+	}
+	for _, shard := range shards {
+		if err := readShard(ctx, shard); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectsRecord reports whether the filters let record pass. A program that keeps copies needs every tombstone.
+func (o *readOptions) selectsRecord(record *client.Record, isJSON bool) bool {
+	if !o.times.containsTimestamp(record.Timestamp) {
+		return false
+	}
+	return len(o.typePrefixes) == 0 || record.Rejected == nil && (isJSON && record.Entry.Kind == entry.KindTombstone ||
+		slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool {
+			return slices.ContainsFunc(o.typePrefixes, func(prefix string) bool { return strings.HasPrefix(event.Type, prefix) })
+		}))
+}
+
+// findPositions returns the range that o selects in a shard whose head has size.
+func (o *readOptions) findPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, size uint64) (from, to uint64, err error) {
+	from, to = max(o.from, o.after.Position+1), cmp.Or(o.to, math.MaxUint64)
+	if !o.isFollowing {
+		to = min(to, size)
+	}
+	if until := o.times.until.instant; until != nil {
+		if to, err = client.FindFirstPosition(ctx, logClient, shard, *until, to); err != nil {
+			return 0, 0, err
+		}
+		to--
+	}
+	if since := o.times.since.instant; since != nil {
+		first, err := client.FindFirstPosition(ctx, logClient, shard, *since, min(to, size))
+		return max(from, first), to, err
+	}
+	return from, to, nil
 }
 
 func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
@@ -80,7 +159,9 @@ func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
 }
 
 func (app *application) readShard(ctx context.Context, shard entry.ShardName, options readOptions) error {
-	from, to := max(options.from, options.after.Position+1), cmp.Or(options.to, math.MaxUint64)
+	if options.after = cmp.Or(options.cursors.getCursor(shard), options.after); options.after.Position != 0 {
+		options.from, options.times.since = 0, timeValue{}
+	}
 	recordDelivery := func(client.Cursor) error { return nil }
 	if app.proxyCursors != nil {
 		var err error
@@ -88,24 +169,30 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 			return err
 		}
 	}
-	total, consumerOptions := int64(-1), client.ConsumerOptions{From: options.from, After: options.after, Node: options.node}
-	if !options.isFollowing || options.minPosition > 0 {
+	total, consumerOptions := int64(-1), client.ConsumerOptions{After: options.after, Node: options.node}
+	if !options.isFollowing || options.minPosition > 0 || options.times.since.instant != nil {
 		head, err := app.getCurrentHead(ctx, shard, options.minPosition)
 		if err != nil {
 			return err
 		}
 		// An operator may read the old records of a named replica that lags.
-		if options.node == "" || options.to == 0 || options.minPosition > 0 {
+		if consumerOptions.KnownHead = head; options.node == "" || options.to == 0 || options.minPosition > 0 {
 			consumerOptions.MinSourcePosition = head.Size
 		}
-		if consumerOptions.KnownHead = head; !options.isFollowing {
-			if to = min(to, head.Size); from > to && options.after.Position != 0 {
-				return app.logClient.CheckCursor(ctx, shard, options.after)
-			} else if from > to {
-				return nil
-			}
-			total = int64(to - from + 1)
-		}
+	}
+	from, to, err := options.findPositions(ctx, app.logClient, shard, consumerOptions.KnownHead.Size)
+	switch {
+	case err != nil:
+		return err
+	case from > to && options.after.Position != 0:
+		return app.logClient.CheckCursor(ctx, shard, options.after)
+	case from > to:
+		return nil
+	case !options.isFollowing:
+		total = int64(to - from + 1)
+	}
+	if options.after.Position == 0 {
+		consumerOptions.From = from
 	}
 	consumer, err := app.logClient.NewConsumer(ctx, shard, consumerOptions)
 	if err != nil {
@@ -128,11 +215,14 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		}
 		records := batch.Records[:min(uint64(len(batch.Records)), to-position)]
 		position += uint64(len(records))
-		if err := recordDelivery(client.Cursor{Position: position, ChainHash: records[len(records)-1].ChainHash}); err != nil {
+		cursor := client.Cursor{Position: position, ChainHash: records[len(records)-1].ChainHash}
+		if err := recordDelivery(cursor); err != nil {
 			return err
 		}
-		app.printRecords(records)
+		app.printRecords(shard, records, &options)
 		if err := app.flushOutput(); err != nil {
+			return err
+		} else if err := options.cursors.storeCursor(shard, cursor); err != nil {
 			return err
 		}
 		_ = bar.Add(len(records))
@@ -162,33 +252,4 @@ func (app *application) readNextBatch(ctx context.Context, consumer *client.Cons
 func getVerifiedPosition(consumer *client.Consumer) (position uint64) {
 	consumer.InspectVerifier(func(state *verifier.Verifier) { position = state.GetPosition() })
 	return position
-}
-
-// printRecords formats on all cores, as the consumer verifies.
-func (app *application) printRecords(records []client.Record) {
-	appendRecord := appendRecordText
-	if app.isJSON {
-		appendRecord = appendRecordJSON
-	}
-	chunks := slices.Collect(slices.Chunk(records, formatChunkSize))
-	outputs := make([][]byte, len(chunks))
-	var group sync.WaitGroup
-	for chunkIndex, chunk := range chunks {
-		group.Go(func() {
-			const lineOverheadBytes = 128
-			sizeBytes := 0
-			for index := range chunk {
-				sizeBytes += len(chunk[index].Data) + lineOverheadBytes
-			}
-			output := make([]byte, 0, sizeBytes)
-			for index := range chunk {
-				output = appendRecord(output, &chunk[index])
-			}
-			outputs[chunkIndex] = output
-		})
-	}
-	group.Wait()
-	for _, output := range outputs {
-		app.writeOutput(output)
-	}
 }

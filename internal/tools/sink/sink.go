@@ -58,7 +58,7 @@ func (p *Postgres) CopyShard(ctx context.Context, shard entry.ShardName) error {
 	for {
 		err := p.copyBatches(ctx, shard)
 		if ctx.Err() != nil {
-			return nil
+			return nil //nolint:nilerr // The end of ctx is the normal end.
 		} else if isPermanent(err) {
 			return fmt.Errorf("shard %s: %w", shard, err)
 		}
