@@ -1,10 +1,14 @@
 package viewservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,15 +29,21 @@ type Client struct {
 	Log *client.Client
 	// Timeout bounds a view's wait for a position.
 	Timeout time.Duration
-	// services maps a viewShard to its authenticated apiconnect.ViewServiceClient. Idle connections close by themselves.
+	// services maps a serviceKey to its apiconnect.ViewServiceClient. Idle connections close by themselves.
 	services sync.Map
 	// maxRowsBytes, unless 0, replaces maxRowsResponseBytes.
 	maxRowsBytes int
 }
 
-type viewShard struct {
-	address string
-	shard   entry.ShardName
+// serviceKey has an address, and the shards that the key of each server at that address must be able to read.
+type serviceKey struct{ address, shards string }
+
+func newServiceKey(address string, shards ...entry.ShardName) serviceKey {
+	key := serviceKey{address: address}
+	for _, shard := range shards {
+		key.shards += " " + string(shard)
+	}
+	return key
 }
 
 // Query is a read of one shard.
@@ -89,37 +99,28 @@ func rankFailure(err error) int {
 	}
 }
 
-func (c *Client) getService(ctx context.Context, address string, shard entry.ShardName) (apiconnect.ViewServiceClient, error) {
-	if service, found := c.services.Load(viewShard{address, shard}); found {
-		return service.(apiconnect.ViewServiceClient), nil
+// getService returns a client whose connections lead only to views that may read each of shards.
+func (c *Client) getService(address string, shards ...entry.ShardName) apiconnect.ViewServiceClient {
+	key := newServiceKey(address, shards...)
+	service, found := c.services.Load(key)
+	if !found {
+		httpClient := transport.NewAuthorizingClient(c.Log.GetCertificate(), address, func(view transport.Peer) error {
+			return cmp.Or(client.MapShards(shards, func(shard entry.ShardName) error { return authorizeView(c.Log, view, shard) })...)
+		})
+		service, _ = c.services.LoadOrStore(key, newServiceClient(httpClient, transport.Target{Address: address}.GetURL(), c.maxRowsBytes))
 	}
-	key, err := authenticateView(ctx, c.Log, address, shard)
-	if err != nil {
-		return nil, err
-	}
-	target := transport.Target{Address: address, PublicKey: key}
-	service := newServiceClient(transport.NewHTTPClient(c.Log.GetCertificate(), target), target.GetURL(), c.maxRowsBytes)
-	c.services.Store(viewShard{address, shard}, service)
-	return service, nil
+	return service.(apiconnect.ViewServiceClient)
 }
 
 func callView[Response any](ctx context.Context, c *Client, address string, query Query, deadline time.Time, call Call[Response]) (*Response, error) {
-	connectCtx, cancelConnect := context.WithDeadline(ctx, deadline.Add(refusalTimeout))
-	defer cancelConnect()
 	callCtx, cancel := transport.WithResponseTimeout(ctx, time.Until(deadline)+refusalTimeout)
 	defer cancel(nil)
-	for _, shard := range query.otherShards {
-		if _, err := c.getService(connectCtx, address, shard); err != nil {
-			return nil, err
-		}
-	}
-	service, err := c.getService(connectCtx, address, query.Shard)
-	if err != nil {
-		return nil, err
-	}
-	response, err := callUntilDeadline(callCtx, service, query, deadline, call)
+	var conn atomic.Pointer[net.Conn]
+	conn.Store(new(net.Conn))
+	callCtx = httptrace.WithClientTrace(callCtx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn.Store(&info.Conn) }})
+	response, err := callUntilDeadline(callCtx, c.getService(address, append([]entry.ShardName{query.Shard}, query.otherShards...)...), query, deadline, call)
 	if err == nil {
-		err = query.History.checkView(ctx, c, viewShard{address, query.Shard}, response.Header())
+		err = query.History.checkView(ctx, c, viewShard{*conn.Load(), query.Shard}, response.Header())
 	}
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)
@@ -147,20 +148,16 @@ func newUnreachableError(address string, cause error) error {
 	return entry.Errorf(entry.CodeUnavailable, "no answer from a view at %s (%v); start one with 'chainlog view'", address, cause)
 }
 
-// authenticateView returns the TLS key of the server at address, if a replica confirms that it may read the shard.
-func authenticateView(ctx context.Context, logClient *client.Client, address string, shard entry.ShardName) (entry.PublicKey, error) {
-	conn, err := transport.Dial(ctx, logClient.GetCertificate(), transport.Target{Address: address, Unauthenticated: true}, transport.ProtocolTail)
-	if err != nil {
-		return entry.PublicKey{}, newUnreachableError(address, err)
-	}
-	defer conn.Close()
-	key := conn.Peer.PublicKey
-	request := &api.CheckReadPermissionRequest{Shard: string(shard), PublicKey: key[:], Address: conn.Peer.Address.String()}
-	_, err = client.CallReplicas(ctx, logClient, shard, func(ctx context.Context, endpoint client.Endpoint) (any, error) {
+// authorizeView fails unless a replica confirms that the TLS key of view may read the shard.
+func authorizeView(logClient *client.Client, view transport.Peer, shard entry.ShardName) error {
+	request := &api.CheckReadPermissionRequest{Shard: string(shard), PublicKey: view.PublicKey[:], Address: view.Address.String()}
+	// A dial serves every waiting request, so only the client's timeout ends it.
+	_, err := client.CallReplicas(context.Background(), logClient, shard, func(ctx context.Context, endpoint client.Endpoint) (any, error) {
 		return transport.NewReadClient(endpoint.HTTPClient, endpoint.URL).CheckReadPermission(ctx, connect.NewRequest(request))
 	})
 	if err != nil {
-		return key, fmt.Errorf("check the key of view %s: %w", address, err)
+		refusal := entry.AsError(err)
+		return entry.Errorf(refusal.Code, "check the key of the view: %s", refusal.Message)
 	}
-	return key, nil
+	return nil
 }

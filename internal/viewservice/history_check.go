@@ -3,6 +3,7 @@ package viewservice
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -25,6 +26,12 @@ type HistoryCheck struct {
 
 	// accepted has a viewShard as each key. A view's process follows only one history.
 	accepted sync.Map
+}
+
+// viewShard names a view by its connection, since one address can lead to several.
+type viewShard struct {
+	conn  net.Conn
+	shard entry.ShardName
 }
 
 // checkView fails if a majority shows that the shard lacks the record in header, or if the latest signed head

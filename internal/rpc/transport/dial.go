@@ -141,6 +141,16 @@ func Dial(ctx context.Context, certificate *tls.Certificate, target Target, prot
 // NewHTTPClient returns a client with its own HTTP/2 connection to target, for
 // requests under target.GetURL(). Release it with CloseIdleConnections.
 func NewHTTPClient(certificate *tls.Certificate, target Target) *http.Client {
+	return newHTTPClient(certificate, target, nil)
+}
+
+// NewAuthorizingClient is NewHTTPClient for an address with several possible keys, as behind a load balancer.
+// A connection carries no request until authorize has accepted its server.
+func NewAuthorizingClient(certificate *tls.Certificate, address string, authorize func(Peer) error) *http.Client {
+	return newHTTPClient(certificate, Target{Address: address, Unauthenticated: true}, authorize)
+}
+
+func newHTTPClient(certificate *tls.Certificate, target Target, authorize func(Peer) error) *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	config := target.newTLSConfig(certificate)
@@ -152,7 +162,15 @@ func NewHTTPClient(certificate *tls.Certificate, target Target) *http.Client {
 			Protocols: &protocols,
 			HTTP2:     &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout, MaxReadFrameSize: maxResponseFrameBytes},
 			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-				return connector{certificate, newClient}.connectToTarget(ctx, target)
+				conn, err := connector{certificate, newClient}.connectToTarget(ctx, target)
+				if err != nil || authorize == nil {
+					return conn, err
+				}
+				if err := authorize(newPeer(new(conn.ConnectionState()), conn.RemoteAddr().String())); err != nil {
+					conn.NetConn().Close()
+					return nil, err
+				}
+				return conn, nil
 			},
 			// A dial outlasts its request, so each request to a paused server would otherwise hold a descriptor for
 			// handshakeTimeout. A connection that has ended, or has no free stream, does not count.
