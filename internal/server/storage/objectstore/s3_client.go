@@ -53,7 +53,7 @@ func parseServerURL(name, text string) (*url.URL, error) {
 func newS3Bucket(address *url.URL, transport http.RoundTripper) (Bucket, error) {
 	query := address.Query()
 	region, endpointText, deletion := query.Get("region"), query.Get("endpoint"), query.Get("deletion")
-	key := &requiredKey{profile: query.Get("profile")}
+	key := getRequiredKey(query.Get("profile"))
 	query.Del("profile")
 	query.Del("region")
 	query.Del("endpoint")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -16,14 +17,23 @@ import (
 var ErrNoKey = errors.New("S3 needs a key")
 
 // requiredKey is a credentials.Provider that fails where credentials.Chain would continue anonymously.
-// It reads the shared credentials file for each request, so a new key needs no restart. The library serializes its calls.
+// It reads the shared credentials file for each request, so a new key needs no restart.
 type requiredKey struct {
 	// profile, unless empty, is the section of that file to use in place of the environment.
 	profile string
+	mutex   sync.Mutex
 	// fileKey is the key that fileContent gave. A temporary key is reused until renewalTime.
 	fileKey     credentials.Value
 	fileContent []byte
 	renewalTime time.Time
+}
+
+// requiredKeys maps a profile to its *requiredKey, which all buckets of the process share.
+var requiredKeys sync.Map
+
+func getRequiredKey(profile string) *requiredKey {
+	key, _ := requiredKeys.LoadOrStore(profile, &requiredKey{profile: profile})
+	return key.(*requiredKey)
 }
 
 func (*requiredKey) IsExpired() bool { return true }
@@ -31,6 +41,8 @@ func (*requiredKey) IsExpired() bool { return true }
 func (k *requiredKey) Retrieve() (credentials.Value, error) { return k.RetrieveWithCredContext(nil) }
 
 func (k *requiredKey) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
 	key, err := new(credentials.EnvAWS).RetrieveWithCredContext(credentialContext)
 	path := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(os.Getenv("HOME"), ".aws", "credentials"))
 	if k.profile != "" || key.AccessKeyID == "" && key.SecretAccessKey == "" {
