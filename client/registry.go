@@ -172,6 +172,12 @@ func (c *cluster) loadRegistry(ctx context.Context, code string, minPosition uin
 			return nil, err
 		}
 		if snapshot == nil {
+			// Calls to single nodes have short timeouts, which a first lookup could exceed.
+			var addresses []string
+			for _, registered := range country.current.Load().state.ListNodes() {
+				addresses = append(addresses, registered.Address)
+			}
+			transport.ResolveNames(ctx, addresses)
 			// The seed that answered first may be cut off from its cluster.
 			ctx, cancel := context.WithTimeout(ctx, retry.HedgeDelay)
 			defer cancel()

@@ -19,9 +19,19 @@ type NetworkInterface interface {
 
 type tcpNetwork struct{}
 
+var systemResolver = resolver{lookUp: net.DefaultResolver.LookupNetIP}
+
+// ResolveNames returns once the host names of a majority of addresses have been looked up, or ctx has ended.
+// Later dials to those hosts do not wait for a slow nameserver.
+func ResolveNames(ctx context.Context, addresses []string) {
+	if Network == (tcpNetwork{}) {
+		systemResolver.resolveMajority(ctx, addresses)
+	}
+}
+
 // Dial implements Network.
 func (tcpNetwork) Dial(ctx context.Context, _ *tls.Certificate, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return systemResolver.dialAddress(ctx, address)
 }
 
 // Listen implements Network.
