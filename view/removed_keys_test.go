@@ -3,11 +3,13 @@ package view
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -326,6 +328,40 @@ func TestViewWithoutTheFilesOfItsRemovedKeysRecoversThem(t *testing.T) {
 			v = f.openView(f.Source, options)
 			if v.requireRemoved("expired"); (v.getStatus().ResumedFrom != 0) != hasAttesters {
 				t.Errorf("status is %+v, expected own rows with attesters and a replay without", v.getStatus())
+			}
+		})
+	}
+}
+
+func TestRemovedKeysFollowTheChainThatSurvivesARecovery(t *testing.T) {
+	for _, hasEarlierRows := range []bool{false, true} {
+		testutil.RunBubble(t, func(t *testing.T) {
+			f, options := newRemovingFixture(t), newPrivateOptions(t)
+			f.appendExpiredRow()
+			f.Log.AppendCheckpoint()
+			v := f.openView(f.Source, options)
+			v.requireRemoved("expired")
+			testutil.RequireNoError(t, v.Close())
+			survivingSize, earlierOptions := f.Log.GetPosition(), copyAfterKill(t, options)
+
+			f.admin.EraseKey("live")
+			v = f.openView(f.Source, options)
+			if removed := v.listRemoved("live"); len(removed) != 1 {
+				t.Fatal("the set lacks the erased key")
+			}
+			testutil.RequireNoError(t, v.Close())
+			if hasEarlierRows {
+				// The set's files are then ahead of the saved state, as after a loss of power.
+				directory := v.getShardView().table.removedOptions.Directory
+				copied := strings.Replace(directory, options.CacheDirectory, earlierOptions.CacheDirectory, 1)
+				testutil.RequireNoError(t, errors.Join(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(directory))))
+				options = earlierOptions
+			}
+
+			f.Source = memorysource.NewShard(f.Log.Recover(survivingSize, 1))
+			v = f.openView(f.Source, options)
+			if v.requireRemoved("expired"); (v.getStatus().ResumedFrom != 0) != hasEarlierRows {
+				t.Errorf("status is %+v, expected own rows only if they precede the recovery", v.getStatus())
 			}
 		})
 	}
