@@ -230,7 +230,7 @@ func (a *stateSaver) runSaves() {
 			pause = failurePause
 			a.discardState()
 		} else if errors.Is(err, errOverBudget) {
-			pause = budgetPause
+			pause = max(pause, budgetPause)
 		}
 		if isLast {
 			return
@@ -255,6 +255,8 @@ type saveRound struct {
 	changeSet
 	// isExact is also set while rows are pending, since those are saved as stubs.
 	isExact bool
+	// isOverBudget is set instead of a round that the saveBudget does not allow.
+	isOverBudget bool
 	// swept is set instead of a round while the store has expired rows, whose erasure no save could follow.
 	swept <-chan struct{}
 	// header is set in the last round, whose changes are buffered.
@@ -264,7 +266,7 @@ type saveRound struct {
 // saveWithinBudget ignores the budget for the last save.
 func (a *stateSaver) saveWithinBudget(isLast bool) error {
 	var changeCount int
-	usage, changedFraction := a.shard.table.store.GetUsage(), 1.0
+	usage := a.shard.table.store.GetUsage()
 	a.pacer.excludeWait(func() {
 		a.shard.table.writer.borrowTable(a.aborted, func() {
 			changeCount, a.log.changeLimit = a.log.changeCount, max(usage.RowCount/rowsPerChange, a.budget.getChangeLimit())
@@ -272,15 +274,19 @@ func (a *stateSaver) saveWithinBudget(isLast bool) error {
 		})
 	})
 	a.lacksRows = a.lacksRows || a.store.NeedsMoreBuckets(usage.MemoryBytes)
-	if !a.lacksRows && changeCount < usage.RowCount {
-		changedFraction = float64(changeCount) / float64(usage.RowCount)
-	}
-	costBytes := int(changedFraction * float64(usage.MemoryBytes))
-	if !a.budget.allowsSave(costBytes, usage.MemoryBytes, changeCount) && !isLast {
+	if !a.budget.allowsSave(estimateSaveBytes(usage, changeCount, a.lacksRows), usage.MemoryBytes, changeCount) && !isLast {
 		return errOverBudget
 	}
 	defer func() { a.budget.chargeSave(a.store.WrittenBytes.Swap(0)) }()
 	return a.saveState()
+}
+
+// estimateSaveBytes returns what a round writes for changeCount changes, or for all rows if writesAllRows.
+func estimateSaveBytes(usage rowstore.Usage, changeCount int, writesAllRows bool) int {
+	if writesAllRows || changeCount >= usage.RowCount {
+		return usage.MemoryBytes
+	}
+	return int(float64(changeCount) / float64(usage.RowCount) * float64(usage.MemoryBytes))
 }
 
 func (a *stateSaver) saveState() error {
@@ -299,6 +305,8 @@ func (a *stateSaver) saveState() error {
 			})
 		case !round.isExact:
 			return errNotSaved
+		case round.isOverBudget:
+			return errOverBudget
 		case round.header != nil:
 			return a.commitRound(&round)
 		case round.changeCount == 0 && !a.lacksRows:
@@ -314,7 +322,7 @@ func (a *stateSaver) saveState() error {
 }
 
 // takeRound is called by the table's writer. It takes no change while the table is not exact, or has
-// at most maxFinalCount changes but is in the middle of a batch.
+// at most maxFinalCount changes but is in the middle of a batch, or more than the budget of a running view allows.
 func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
 	table := &a.shard.table
 	if round.swept = table.sweep.done; round.swept != nil {
@@ -326,9 +334,16 @@ func (a *stateSaver) takeRound(maxFinalCount int) (round saveRound) {
 			table.store.VisitRows(keyHashes, a.bufferRow)
 		}
 	}
-	if round.header != nil || round.isExact && (a.lacksRows || a.log.changeCount > maxFinalCount) {
-		round.changeSet = a.log.takeChanges()
+	if round.header == nil {
+		if !round.isExact || !a.lacksRows && a.log.changeCount <= maxFinalCount {
+			return round
+		}
+		costBytes := estimateSaveBytes(table.store.GetUsage(), a.log.changeCount, a.lacksRows || a.log.hasOverflowed)
+		if round.isOverBudget = a.stopping.Err() == nil && !a.budget.allowsRound(costBytes); round.isOverBudget {
+			return round
+		}
 	}
+	round.changeSet = a.log.takeChanges()
 	return round
 }
 
