@@ -70,9 +70,6 @@ func (l *undoLog) dropOldIntervals() {
 	}
 }
 
-// SkipsPayloads implements view.PayloadSkipper. Only the undoLog keeps states.
-func (i *index) SkipsPayloads() bool { return len(i.undo.intervals) == 0 }
-
 func (l *undoLog) recordChange(change view.Change) {
 	if l.dropOldIntervals(); len(l.intervals) == 0 || len(change.OldState) == 0 {
 		return

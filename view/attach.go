@@ -122,7 +122,7 @@ func (s *shardView) retainSavedState(minPosition uint64) {
 // attachRows moves an empty table to the last commit of its store's file, and resumes that commit's background work.
 func (t *table) attachRows(ctx context.Context, commit commitMetadata) error {
 	var pending []entry.KeyHash
-	err := t.store.AttachRows(ctx, t.skipsPayloads(), func(rows []snapshot.Row) { pending = append(pending, t.indexOwnRows(rows)...) })
+	err := t.store.AttachRows(ctx, func(rows []snapshot.Row) { pending = append(pending, t.indexOwnRows(rows)...) })
 	if err != nil {
 		return err
 	}

@@ -42,22 +42,19 @@ type payloadField struct {
 }
 
 // findPayloadField returns the zero value if state has no StoredPayload.
-func (d *Definition) findPayloadField(state []byte) (field payloadField) {
-	field.StoredPayload, field.prefix, field.suffix, field.position = storedpayload.Locate(state, d.LocatePayload)
-	return field
-}
-
-// PayloadSkipper is an [Index] that saves the view from loading each replaced [StoredPayload] into the CPU's cache.
-type PayloadSkipper interface {
-	// SkipsPayloads reports whether the next calls of OnChange may get a missing payload in place of a stored one,
-	// which [View.LoadPayloads] cannot fetch. It is called like OnChange.
-	SkipsPayloads() bool
-}
-
-// skipsPayloads reports whether the table's index, which may be nil, needs no stored payload.
-func (t *table) skipsPayloads() bool {
-	skipper, isSkipper := t.index.(PayloadSkipper)
-	return t.index == nil || isSkipper && skipper.SkipsPayloads()
+func (d *Definition) findPayloadField(state []byte) payloadField {
+	if d.LocatePayload == nil || len(state) == 0 {
+		return payloadField{}
+	}
+	offset, position := d.LocatePayload(state)
+	if position == 0 || offset < 0 || offset > len(state) {
+		return payloadField{}
+	}
+	payload, suffix, err := DecodeStoredPayload(state[offset:])
+	if err != nil {
+		return payloadField{}
+	}
+	return payloadField{payload, state[:offset], suffix, position}
 }
 
 // checkStateSize fails if state exceeds MaxStateSize. A StoredPayload counts as maxPayloadFieldSize, so that

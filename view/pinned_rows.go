@@ -40,10 +40,10 @@ func (d *Definition) isPastDeadline(row *snapshot.Row, expiredThrough int64) boo
 
 func (d *Definition) hasPin(row *snapshot.Row) bool { return row.Expiry&d.getPinMask() != 0 }
 
-// getContinuedRow reads the row that the next event of keyHash continues, perhaps without its payload. If only its pin has kept
+// getContinuedRow reads the row that the next event of keyHash continues. If only its pin has kept
 // the row, isMoved is set, and the next StageRow adds it to another page.
 func (t *table) getContinuedRow(keyHash entry.KeyHash, row *snapshot.Row) (found, isMoved bool) {
-	if found = t.store.GetRowWithoutPayload(keyHash, row); !found || !t.definition.isPastDeadline(row, t.expiredThrough) {
+	if found = t.store.GetRow(keyHash, row); !found || !t.definition.isPastDeadline(row, t.expiredThrough) {
 		return found, false
 	}
 	t.store.StageDeletion(keyHash)

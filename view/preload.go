@@ -84,7 +84,7 @@ func (p *chunkPreload) loadChunk(ctx context.Context, s *shardView, download vie
 	if slices.ContainsFunc(chunk.Rows, func(row snapshot.Row) bool { return len(row.Key) > entry.MaxKeyBytes || len(row.State) > MaxStateSize }) {
 		return fmt.Errorf("chunk %s has a key above %d bytes or a state above %d", reference.Hash, entry.MaxKeyBytes, MaxStateSize)
 	}
-	err = s.table.storeLoadedRows(chunk.Rows, slices.Repeat([]uint32{reference.Page}, len(chunk.Rows)), false)
+	err = s.table.storeLoadedRows(chunk.Rows, slices.Repeat([]uint32{reference.Page}, len(chunk.Rows)))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.loaded[reference] = err == nil

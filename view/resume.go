@@ -205,7 +205,7 @@ func (s *shardView) loadSavedRows(ctx context.Context, own *ownRows) error {
 	s.createRowFile(s.rowLocation)
 	var mutex sync.Mutex
 	err := s.savedState.LoadRows(ctx, func(rows []snapshot.Row, pages []uint32) error {
-		if err := s.table.storeLoadedRows(rows, pages, true); err != nil {
+		if err := s.table.storeLoadedRows(rows, pages); err != nil {
 			return err
 		}
 		pending := s.table.indexOwnRows(rows)

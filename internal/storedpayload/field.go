@@ -44,20 +44,6 @@ func Decode(encoded []byte) (_ Field, rest []byte, _ error) {
 	return Field{}, nil, fmt.Errorf("%d bytes do not start with a complete stored payload", len(encoded))
 }
 
-// Locate splits state around the field that locatePayload, which may be nil, finds in it. position is that of
-// the payload's event. All results are zero if there is no such field, and the others alias state.
-func Locate(state []byte, locatePayload func(state []byte) (offset int, position uint64)) (_ Field, prefix, suffix []byte, position uint64) {
-	if locatePayload == nil || len(state) == 0 {
-		return Field{}, nil, nil, 0
-	}
-	if offset, position := locatePayload(state); position != 0 && offset >= 0 && offset <= len(state) {
-		if field, suffix, err := Decode(state[offset:]); err == nil {
-			return field, state[:offset], suffix, position
-		}
-	}
-	return Field{}, nil, nil, 0
-}
-
 // NewMissing returns the field of a missing payload with hash.
 func NewMissing(hash []byte) Field { return Field{hash: hash} }
 

@@ -28,8 +28,7 @@ func (s *Store) GetFile() *rowfile.File { return s.memory.file }
 // AttachRows authenticates the records of the file's last commit, and makes them the Store's rows without
 // copying them. It then calls visit with all rows, in groups, which are valid during the call.
 // A row with NeedsRebuild is visited as a stub, which is staged for the next Commit. After an error, call Clear.
-// With omitsPayloads, a visited state may have a missing payload in place of the stored one.
-func (s *Store) AttachRows(ctx context.Context, omitsPayloads bool, visit func([]snapshot.Row)) error {
+func (s *Store) AttachRows(ctx context.Context, visit func([]snapshot.Row)) error {
 	extents, err := s.memory.file.RecoverExtents()
 	if err != nil {
 		return err
@@ -58,18 +57,10 @@ func (s *Store) AttachRows(ctx context.Context, omitsPayloads bool, visit func([
 	var stubs []snapshot.Row
 	group.Go(func() error {
 		var rows [MaxPrefetchCount]snapshot.Row
-		var records [MaxPrefetchCount]record
-		var buffers [MaxPrefetchCount][]byte
 		return s.visitLocations(ctx, func(locations []location) error {
 			for index, l := range locations {
-				records[index] = s.getRecord(l)
-			}
-			if !omitsPayloads {
-				s.prefetchPayloads(records[:len(locations)])
-			}
-			for index, r := range records[:len(locations)] {
-				r.decodeRow(&rows[index])
-				if s.resolveState(r, &rows[index], omitsPayloads, &buffers[index]); r.isEncrypted() {
+				r := s.getRecord(l)
+				if r.decodeRow(&rows[index]); r.isEncrypted() {
 					ConvertToStub(&rows[index])
 					stubs = append(stubs, rows[index])
 				}
@@ -95,16 +86,16 @@ type attachedBlock struct {
 	holes []uint32
 }
 
-// adoptExtents adds extents, which are sorted by label, to their slabs. It returns those that have records.
+// adoptExtents adds extents, which are sorted by label, to their slabs.
 func (s *Store) adoptExtents(extents []rowfile.Extent) (blocks []attachedBlock, _ error) {
 	s.captureMutex.Lock()
 	defer s.captureMutex.Unlock()
 	for _, extent := range extents {
 		label := location(extent.Label)
-		if label.getClass() < getSizeClass(headerSize) || label.getClass() >= classCount+payloadClassCount {
+		if label.getClass() < getSizeClass(headerSize) || label.getClass() >= classCount {
 			return nil, rowfile.ErrUnauthentic
 		}
-		records, slotCount := s.getLabeledSlab(label.getClass()), uint32(1)
+		records, slotCount := &s.slabs[label.getClass()], uint32(1)
 		switch {
 		case records.slotSize != 0:
 			// Only a slab's last block has slots that are not accessible.
@@ -118,26 +109,14 @@ func (s *Store) adoptExtents(extents []rowfile.Extent) (blocks []attachedBlock, 
 			s.memory.file.FreeExtent(extent.Data)
 			continue
 		}
-		if records.class < classCount {
-			blocks = append(blocks, attachedBlock{slab: records, start: records.recordCount, end: records.recordCount + slotCount})
-		}
+		blocks = append(blocks, attachedBlock{slab: records, start: records.recordCount, end: records.recordCount + slotCount})
 		records.recordCount += slotCount
 		records.setBlocks(append(records.blocks, extent.Data))
-	}
-	for class := range s.payloadSlabs {
-		s.payloadSlabs[class].isLive = make([]bool, s.payloadSlabs[class].recordCount)
 	}
 	return blocks, nil
 }
 
-func (s *Store) getLabeledSlab(class int) *slab {
-	if class >= classCount {
-		return &s.payloadSlabs[class-classCount].slab
-	}
-	return &s.slabs[class]
-}
-
-// verifyBlocks finds the holes of blocks, checks their payloads, and compares the checksum of their records with the commit's.
+// verifyBlocks finds the holes of blocks, and compares the checksum of their records with the commit's.
 func (s *Store) verifyBlocks(ctx context.Context, blocks []attachedBlock) error {
 	file := s.memory.file
 	var startedCount atomic.Int64
@@ -147,7 +126,7 @@ func (s *Store) verifyBlocks(ctx context.Context, blocks []attachedBlock) error 
 		checksums[worker] = file.NewChecksum()
 		group.Go(func() (err error) {
 			for index := startedCount.Add(1) - 1; index < int64(len(blocks)) && err == nil; index = startedCount.Add(1) - 1 {
-				err = cmp.Or(ctx.Err(), s.scanRecords(&blocks[index], checksums[worker]))
+				err = cmp.Or(ctx.Err(), blocks[index].scanRecords(checksums[worker]))
 			}
 			return err
 		})
@@ -161,16 +140,15 @@ func (s *Store) verifyBlocks(ctx context.Context, blocks []attachedBlock) error 
 	return file.VerifyChecksum()
 }
 
-func (s *Store) scanRecords(b *attachedBlock, checksum *rowfile.Checksum) error {
+func (b *attachedBlock) scanRecords(checksum *rowfile.Checksum) error {
 	const prefetchDistance = 4
 	for index := b.start; index < b.end; index++ {
 		// The CPU's own prefetcher stops at each page boundary.
 		prefetch.RequestBytes(b.slab.getRecord(min(index+prefetchDistance, b.end-1)))
-		prefetch.RequestBytes(s.findUnverifiedSlot(b.slab.getRecord(min(index+prefetchDistance/2, b.end-1))))
 		switch r := b.slab.getRecord(index); {
 		case r.isUnused():
 			b.holes = append(b.holes, index)
-		case r.getSize() > len(r), r.hasReference() && !s.verifyPayload(r):
+		case r.getSize() > len(r):
 			return rowfile.ErrUnauthentic
 		default:
 			checksum.AddRecord(r.getChecksumInput())
@@ -185,9 +163,6 @@ func (s *Store) restoreSlabs(blocks []attachedBlock) {
 	defer s.captureMutex.Unlock()
 	for _, block := range blocks {
 		block.slab.holes = append(block.slab.holes, block.holes...)
-	}
-	for class := range s.payloadSlabs {
-		s.payloadSlabs[class].restoreHoles()
 	}
 	rowCount := 0
 	for class := range s.slabs {

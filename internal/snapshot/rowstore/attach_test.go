@@ -55,7 +55,7 @@ func attachStore(location rowfile.Location) (*fileStore, rowMap, error) {
 	store, visited := newFileStore(file), rowMap{}
 	metadata, err := file.ReadMetadata()
 	if store.batchNumber = binary.BigEndian.Uint64(metadata[:]); err == nil {
-		err = store.AttachRows(context.Background(), false, func(rows []snapshot.Row) {
+		err = store.AttachRows(context.Background(), func(rows []snapshot.Row) {
 			for _, row := range rows {
 				visited[row.KeyHash] = row.Clone()
 			}
@@ -346,7 +346,7 @@ func BenchmarkAttachRows(b *testing.B) {
 			testutil.RequireNoError(b, unix.Stat(filepath.Join(testutil.Must(location.FindDirectory()), "blocks"), &status))
 			for b.Loop() {
 				store = newFileStore(testutil.Must(location.Open()))
-				testutil.RequireNoError(b, store.AttachRows(b.Context(), true, func([]snapshot.Row) {}))
+				testutil.RequireNoError(b, store.AttachRows(b.Context(), func([]snapshot.Row) {}))
 				store.Clear()
 			}
 			b.ReportMetric(float64(int(status.Blocks)*512-contentBytes)/float64(size.rowCount), "file-overhead-B/row")

@@ -208,21 +208,21 @@ func (r *PageReader) addBlock(minBytes int) {
 	r.blocks = append(r.blocks, make([]byte, 0, max(size, minBytes)))
 }
 
-func (r *PageReader) copyRecord(store *Store, source record) {
-	size := source.getWholeSize()
-	for r.blockIndex < len(r.blocks) && cap(r.blocks[r.blockIndex])-len(r.blocks[r.blockIndex]) < size {
+// copyRecord takes a record without padding.
+func (r *PageReader) copyRecord(source record) {
+	for r.blockIndex < len(r.blocks) && cap(r.blocks[r.blockIndex])-len(r.blocks[r.blockIndex]) < len(source) {
 		if len(r.blocks[r.blockIndex]) == 0 {
-			r.blocks[r.blockIndex] = make([]byte, 0, size)
+			r.blocks[r.blockIndex] = make([]byte, 0, len(source))
 		} else {
 			r.blockIndex++
 		}
 	}
 	if r.blockIndex == len(r.blocks) {
-		r.addBlock(size)
+		r.addBlock(len(source))
 	}
 	block := &r.blocks[r.blockIndex]
 	r.order = append(r.order, recordReference{binary.BigEndian.Uint64(source[keyHashOffset:]), uint32(r.blockIndex), uint32(len(*block))})
-	*block = store.appendWholeRecord(*block, source)
+	*block = append(*block, source...)
 }
 
 func (r *PageReader) copyUnchangedRecords(c *Capture, number uint32) (err error) {
@@ -237,11 +237,11 @@ func (r *PageReader) copyUnchangedRecords(c *Capture, number uint32) (err error)
 			for _, m := range p.members[start:end] {
 				fingerprints = append(fingerprints, m.fingerprint)
 			}
-			c.store.prefetchWholeRows(fingerprints)
+			c.store.prefetchRecords(fingerprints)
 			for index := start; index < end; index++ {
 				current := c.store.findMember(number, p, index)
 				if _, hasChanged := log.changedKeys[current.getKeyHash()]; !hasChanged && !c.store.isExpired(current.getExpiry(), c.expiredThrough) {
-					r.copyRecord(c.store, current)
+					r.copyRecord(current.trimPadding())
 				}
 			}
 			end = start
@@ -258,7 +258,7 @@ func (r *PageReader) copyPreimages(c *Capture, number uint32) (err error) {
 			for _, list := range [][][]byte{log.blocks, log.oversizeRecords} {
 				for offset := 0; index < len(list) && offset < len(list[index]); {
 					saved := record(list[index][offset:]).trimPadding()
-					r.copyRecord(c.store, saved)
+					r.copyRecord(saved)
 					offset += len(saved)
 				}
 			}

@@ -12,22 +12,14 @@ var ErrDuplicateRow = errors.New("two rows have the same key hash")
 
 // LoadRows adds at most MaxPrefetchCount rows to a Store that has had no other change since Clear.
 // pages has each row's page. Calls may be concurrent with each other. Call TrimPages after the last.
-// LocatePayload is called only if areVerified is set.
-func (s *Store) LoadRows(rows []snapshot.Row, pages []uint32, areVerified bool) error {
+func (s *Store) LoadRows(rows []snapshot.Row, pages []uint32) error {
 	var locations [MaxPrefetchCount]location
 	var records [MaxPrefetchCount]record
 	var fingerprints [MaxPrefetchCount]fingerprint
-	var payloads [MaxPrefetchCount]stagedPayload
-	for index := 0; index < len(rows) && areVerified; index++ {
-		payloads[index].payloadReference, _ = s.findSeparablePayload(&rows[index])
-	}
 	s.captureMutex.Lock()
 	for index := range rows {
-		if payloads[index].size != 0 {
-			s.allocateSlot(&payloads[index])
-		}
-		size := getRecordSize(&rows[index], &payloads[index])
-		class := getInitialClass(size, &payloads[index])
+		size := getRecordSize(&rows[index])
+		class := getSizeClass(size)
 		locations[index] = newLocation(class, s.slabs[class].allocateRecord(size))
 		records[index] = s.getRecord(locations[index])
 	}
@@ -36,11 +28,7 @@ func (s *Store) LoadRows(rows []snapshot.Row, pages []uint32, areVerified bool) 
 	// The copies and their page faults are most of the work. Nothing refers to these records yet,
 	// and only a removal would move them.
 	for index := range rows {
-		if payload := &payloads[index]; payload.size != 0 {
-			s.completeCommitment(payload, &rows[index])
-			payload.writeSlot(&rows[index])
-		}
-		records[index].encodeRow(&rows[index], &payloads[index], pages[index], 0)
+		records[index].encodeRow(&rows[index], pages[index], 0)
 		fingerprints[index] = s.getFingerprint(rows[index].KeyHash)
 	}
 	var checksum *rowfile.Checksum

@@ -54,9 +54,9 @@ func (m *slabMemory) retireOversize(block []byte) {
 }
 
 // addRecord encodes row into an unused slot.
-func (m *slabMemory) addRecord(slot record, row *snapshot.Row, payload *stagedPayload, page uint32, memberIndex int) {
+func (m *slabMemory) addRecord(slot record, row *snapshot.Row, page uint32, memberIndex int) {
 	m.file.SaveUndo(slot, 0)
-	slot.encodeRow(row, payload, page, memberIndex)
+	slot.encodeRow(row, page, memberIndex)
 	m.addChecksum(slot)
 }
 

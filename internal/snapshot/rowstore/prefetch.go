@@ -42,24 +42,6 @@ func (s *Store) prefetchRecords(fingerprints []fingerprint) (records [MaxPrefetc
 	return records, count
 }
 
-// prefetchWholeRows is prefetchRecords with the payloads.
-func (s *Store) prefetchWholeRows(fingerprints []fingerprint) {
-	records, count := s.prefetchRecords(fingerprints)
-	s.prefetchPayloads(records[:count])
-}
-
-// prefetchCommittedPayloads prefetches the payloads that changes replace or delete.
-func (s *Store) prefetchCommittedPayloads(changes []stagedChange) {
-	if s.LocatePayload == nil {
-		return
-	}
-	var fingerprints [MaxPrefetchCount]fingerprint
-	for index := range changes {
-		fingerprints[index] = changes[index].committed.fingerprint
-	}
-	s.prefetchWholeRows(fingerprints[:len(changes)])
-}
-
 func (s *Store) prefetchSlots(fingerprints []fingerprint) {
 	var slots [MaxPrefetchCount]*byte
 	for index, f := range fingerprints {

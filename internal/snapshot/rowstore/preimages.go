@@ -1,6 +1,8 @@
 package rowstore
 
 import (
+	"slices"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/blockpool"
 )
@@ -9,14 +11,14 @@ import (
 type preimageLog struct {
 	// changedKeys also has the rows that were added after the capture's start.
 	changedKeys map[entry.KeyHash]struct{}
-	// blocks hold whole records without padding.
+	// blocks hold records without padding.
 	blocks [][]byte
 	// oversizeRecords are those that fit no block.
 	oversizeRecords [][]byte
 }
 
 // addRecord saves old, which is nil for a new row, unless the row has changed before. It returns the saved size.
-func (l *preimageLog) addRecord(store *Store, keyHash entry.KeyHash, old record) int {
+func (l *preimageLog) addRecord(keyHash entry.KeyHash, old record) int {
 	if l.changedKeys == nil {
 		l.changedKeys = map[entry.KeyHash]struct{}{}
 	}
@@ -24,17 +26,16 @@ func (l *preimageLog) addRecord(store *Store, keyHash entry.KeyHash, old record)
 	if l.changedKeys[keyHash] = struct{}{}; len(l.changedKeys) == keyCount || old == nil {
 		return 0
 	}
-	size := old.getWholeSize()
-	if size > blockpool.BlockSize {
-		l.oversizeRecords = append(l.oversizeRecords, store.appendWholeRecord(make([]byte, 0, size), old))
-		return size
+	if old = old.trimPadding(); len(old) > blockpool.BlockSize {
+		l.oversizeRecords = append(l.oversizeRecords, slices.Clone(old))
+		return len(old)
 	}
-	if len(l.blocks) == 0 || len(l.blocks[len(l.blocks)-1])+size > blockpool.BlockSize {
+	if len(l.blocks) == 0 || len(l.blocks[len(l.blocks)-1])+len(old) > blockpool.BlockSize {
 		l.blocks = append(l.blocks, blockpool.AllocateBlock()[:0])
 	}
 	last := &l.blocks[len(l.blocks)-1]
-	*last = store.appendWholeRecord(*last, old)
-	return size
+	*last = append(*last, old...)
+	return len(old)
 }
 
 func (l *preimageLog) freeRecords() {
@@ -51,7 +52,7 @@ func (l *preimageLog) freeRecords() {
 func (s *Store) savePreimage(number uint32, keyHash entry.KeyHash, old record) {
 	for _, capture := range s.captures {
 		if log := capture.preimages[number]; log != nil && (old == nil || !s.isExpired(old.getExpiry(), capture.expiredThrough)) {
-			capture.preimageBytes += log.addRecord(s, keyHash, old)
+			capture.preimageBytes += log.addRecord(keyHash, old)
 		}
 	}
 }

@@ -8,8 +8,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
-// record is a row in a slab: a header, the key, the state and padding. With hasReferenceFlag, the state lacks
-// its payload and ends in a payloadReference, and decodeRow does not give the row's state.
+// record is a row in a slab: a header, the key, the state and padding.
 // Integers are little-endian, positions have 48 bits, and the state's size has 24. An unused slot is zero.
 // Records outlive the process, so a change of the layout or of the size classes needs a new rowfile.keyContext.
 type record []byte
@@ -35,18 +34,11 @@ const (
 	stateSizeMask = 1<<24 - 1
 
 	needsRebuildFlag = 1 << 0
-	hasReferenceFlag = 1 << 1
 )
 
 var littleEndian = binary.LittleEndian
 
-// getRecordSize returns the size of the record of row, whose state is whole.
-func getRecordSize(row *snapshot.Row, payload *stagedPayload) int {
-	if payload.size != 0 {
-		return headerSize + len(row.Key) + len(row.State) - payload.getFieldSize() + referenceSize
-	}
-	return headerSize + len(row.Key) + len(row.State)
-}
+func getRecordSize(row *snapshot.Row) int { return headerSize + len(row.Key) + len(row.State) }
 
 func (r record) getKeyHash() entry.KeyHash { return entry.KeyHash(r[keyHashOffset:]) }
 func (r record) getPage() uint32           { return littleEndian.Uint32(r[pageOffset:]) }
@@ -69,9 +61,6 @@ func (r record) getSize() int {
 	}
 	return headerSize + keySize + r.getStateSize()
 }
-
-// getKey requires a record that is neither a stub nor encrypted.
-func (r record) getKey() []byte { return r[headerSize:][:littleEndian.Uint16(r[keySizeOffset:])] }
 
 func (r record) trimPadding() record      { return r[:r.getSize()] }
 func (r record) getChecksumInput() []byte { return r[keyHashOffset:r.getSize()] }
@@ -109,19 +98,19 @@ func (r record) decodeRow(row *snapshot.Row) {
 	row.Key, row.State = r[headerSize:keyEnd:keyEnd], r[keyEnd:stateEnd:stateEnd]
 }
 
-// encodeRow overwrites the whole record. The state of row is whole.
-func (r record) encodeRow(row *snapshot.Row, payload *stagedPayload, page uint32, memberIndex int) {
+// encodeRow overwrites the whole record.
+func (r record) encodeRow(row *snapshot.Row, page uint32, memberIndex int) {
 	if !row.NeedsRebuild || row.IsStub() {
-		r.encodePlaintext(row, payload, page, memberIndex)
+		r.encodePlaintext(row, page, memberIndex)
 		return
 	}
 	private := make(record, len(r))
-	private.encodePlaintext(row, payload, page, memberIndex)
+	private.encodePlaintext(row, page, memberIndex)
 	private.applyKeyStream()
 	copy(r, private)
 }
 
-func (r record) encodePlaintext(row *snapshot.Row, payload *stagedPayload, page uint32, memberIndex int) {
+func (r record) encodePlaintext(row *snapshot.Row, page uint32, memberIndex int) {
 	copy(r[keyHashOffset:], row.KeyHash[:])
 	copy(r[historyHashOffset:], row.HistoryHash[:])
 	copy(r[saltOffset:], row.Salt[:])
@@ -131,7 +120,7 @@ func (r record) encodePlaintext(row *snapshot.Row, payload *stagedPayload, page 
 	littleEndian.PutUint32(r[expiryOffset:], row.Expiry)
 	littleEndian.PutUint32(r[skippedCountOffset:], row.SkippedCount)
 	littleEndian.PutUint32(r[pageOffset:], page)
-	littleEndian.PutUint32(r[stateSizeOffset:], uint32(getRecordSize(row, payload)-headerSize-len(row.Key)))
+	littleEndian.PutUint32(r[stateSizeOffset:], uint32(len(row.State)))
 	if row.NeedsRebuild {
 		r[flagsOffset] |= needsRebuildFlag
 	}
@@ -142,15 +131,6 @@ func (r record) encodePlaintext(row *snapshot.Row, payload *stagedPayload, page 
 		littleEndian.PutUint16(r[keySizeOffset:], stubKeySize)
 	}
 	end := headerSize + copy(r[headerSize:], row.Key)
-	if payload.size == 0 {
-		end += copy(r[end:], row.State)
-	} else {
-		prefix, _, suffix := payload.splitState(row.State)
-		end += copy(r[end:], prefix)
-		end += copy(r[end:], suffix)
-		payload.encodeReference(r[end:])
-		end += referenceSize
-		r[flagsOffset] |= hasReferenceFlag
-	}
+	end += copy(r[end:], row.State)
 	clear(r[end:])
 }

@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"slices"
 	"unsafe"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -25,14 +24,11 @@ type staging struct {
 	slots []int32
 	// buffer backs the keys and states of the changes.
 	buffer []byte
-	// resolved has the states of the writer's last two reads of records with references.
-	resolved [2][]byte
 }
 
 type stagedChange struct {
-	row     snapshot.Row
-	payload stagedPayload
-	page    uint32
+	row  snapshot.Row
+	page uint32
 	// The committed row is deleted first if deletesOld, and row is put if putsNew.
 	deletesOld, putsNew bool
 	committed           lookup
@@ -131,71 +127,43 @@ func (s *staging) clearRows() {
 	if cap(s.buffer) > maxRetainedStagingBytes {
 		s.buffer = nil
 	}
-	for index, buffer := range s.resolved {
-		if clear(buffer[:cap(buffer)]); cap(buffer) > fineLimit {
-			s.resolved[index] = nil
-		}
-	}
 }
 
 // GetRow fills row with the latest row of keyHash, staged or committed, and
 // reports whether there is one. The key and state must not be modified, and are
 // valid until the next commit, or StageRow of keyHash.
 func (s *Store) GetRow(keyHash entry.KeyHash, row *snapshot.Row) bool {
-	return s.getLatestRow(keyHash, row, false, new([]byte))
-}
-
-// GetRowWithoutPayload is GetRow with a state that may have a missing payload in place of the stored one, and is
-// valid only until the next call. A row that is staged with that field before the next commit keeps the stored payload.
-func (s *Store) GetRowWithoutPayload(keyHash entry.KeyHash, row *snapshot.Row) bool {
-	return s.getLatestRow(keyHash, row, true, &s.staging.resolved[0])
-}
-
-func (s *Store) getLatestRow(keyHash entry.KeyHash, row *snapshot.Row, omitsPayload bool, buffer *[]byte) bool {
 	s.latest = latestLookup{lookup{fingerprint: s.getFingerprint(keyHash)}, keyHash, s.commitCount}
-	found, unresolved := s.findRow(&s.latest.lookup, keyHash, true, row)
-	if unresolved != nil {
-		s.resolveState(unresolved, row, omitsPayload, buffer)
-	}
-	return found && !s.isExpired(row.Expiry, s.expiredThrough)
+	return s.getRow(&s.latest.lookup, keyHash, true, row) && !s.isExpired(row.Expiry, s.expiredThrough)
 }
 
-// findRow completes l, unless includesStaged is set and keyHash has a staged change. unresolved
-// is the row's record if that has a reference, in which case the caller must replace row.State.
-func (s *Store) findRow(l *lookup, keyHash entry.KeyHash, includesStaged bool, row *snapshot.Row) (found bool, unresolved record) {
+// getRow completes l, unless includesStaged is set and keyHash has a staged change.
+func (s *Store) getRow(l *lookup, keyHash entry.KeyHash, includesStaged bool, row *snapshot.Row) bool {
 	if includesStaged {
 		if change := s.staging.findChange(l.fingerprint, keyHash); change != nil {
 			if change.putsNew {
 				*row = change.row
 			}
-			return change.putsNew, nil
+			return change.putsNew
 		}
 	}
 	if !l.isDone {
 		s.completeLookup(l, keyHash)
 	}
-	if l.location == 0 {
-		return false, nil
+	if l.location != 0 {
+		s.getRecord(l.location).decodeRow(row)
 	}
-	r := s.getRecord(l.location)
-	if r.decodeRow(row); r.hasReference() {
-		return true, r
-	}
-	return true, nil
+	return l.location != 0
 }
 
 // StageRow stages a copy of row. If its key hash has no row, the row joins the
 // page newPage, which holds at most 65,536 rows.
-func (s *Store) StageRow(row *snapshot.Row, newPage uint32) { s.StageEventRow(row, newPage, nil) }
-
-// StageEventRow is StageRow after event, which may be nil. If the state has the event's payload, the Store
-// takes the event's Commitment, which must be right, instead of hashing the payload.
-func (s *Store) StageEventRow(row *snapshot.Row, newPage uint32, event *entry.Event) {
+func (s *Store) StageRow(row *snapshot.Row, newPage uint32) {
 	change := s.getChange(row.KeyHash)
 	if !change.putsNew {
 		change.page = newPage
 	}
-	key, state := s.staging.copyBytes(change.row.Key, row.Key), s.staging.copyBytes(change.row.State, s.stagePayload(change, row, event))
+	key, state := s.staging.copyBytes(change.row.Key, row.Key), s.staging.copyBytes(change.row.State, row.State)
 	change.row, change.putsNew = *row, true
 	change.row.Key, change.row.State = key, state
 }
@@ -214,20 +182,15 @@ func (s *Store) IsStagingFull() bool {
 
 // VisitStaged calls visit with the committed and the staged row of each staged
 // key hash, in the order of their first changes. An absent row is the zero Row.
-// With omitsPayloads, the committed state may have a missing payload in place of the stored one.
-func (s *Store) VisitStaged(omitsPayloads bool, visit func(committed, staged *snapshot.Row)) {
+func (s *Store) VisitStaged(visit func(committed, staged *snapshot.Row)) {
 	var committed, absent snapshot.Row
 	for index := range s.staging.changes {
 		if index%MaxPrefetchCount == 0 {
-			if s.prefetchDeletedRows(s.staging.getGroup(index)); !omitsPayloads {
-				s.prefetchCommittedPayloads(s.staging.getGroup(index))
-			}
+			s.prefetchDeletedRows(s.staging.getGroup(index))
 		}
 		change := &s.staging.changes[index]
-		if found, unresolved := s.findRow(&change.committed, change.row.KeyHash, false, &committed); !found {
+		if !s.getRow(&change.committed, change.row.KeyHash, false, &committed) {
 			committed = snapshot.Row{}
-		} else if unresolved != nil {
-			s.resolveState(unresolved, &committed, omitsPayloads, &s.staging.resolved[1])
 		}
 		if change.putsNew {
 			visit(&committed, &change.row)
@@ -244,36 +207,24 @@ func (s *Store) Commit(position uint64) {
 	defer s.captureMutex.Unlock()
 	s.commitCount++
 	s.setReadState(position, true)
-	for changes := range slices.Chunk(s.staging.changes, MaxPrefetchCount) {
-		s.storeChanges(changes)
-	}
-	s.setReadState(position, false)
-	s.commitMemory()
-	s.commitSlots()
-	s.staging.clearRows()
-}
-
-// storeChanges writes the payloads last, when their slots are in the CPU's cache. Readers still get the staged rows.
-func (s *Store) storeChanges(changes []stagedChange) {
-	s.assignSlots(changes)
-	s.prefetchDestinations(changes)
-	if s.prefetchMovedRows(changes); len(s.captures) != 0 {
-		s.prefetchCommittedPayloads(changes)
-	}
-	for index := range changes {
-		change := &changes[index]
+	for index := range s.staging.changes {
+		if index%MaxPrefetchCount == 0 {
+			s.prefetchDestinations(s.staging.getGroup(index))
+			s.prefetchMovedRows(s.staging.getGroup(index))
+		}
+		change := &s.staging.changes[index]
 		committed := change.committed
 		if change.deletesOld {
 			s.deleteRow(change.row.KeyHash)
 			committed.isDone, committed.location = true, 0
 		}
 		if change.putsNew {
-			s.putRow(change, committed)
+			s.putRow(&change.row, change.page, committed)
 		}
 	}
-	for index := range changes {
-		changes[index].payload.writeSlot(&changes[index].row)
-	}
+	s.setReadState(position, false)
+	s.commitMemory()
+	s.staging.clearRows()
 }
 
 // prefetchDestinations prefetches the free slots that the rows of changes will probably take.
@@ -281,8 +232,8 @@ func (s *Store) prefetchDestinations(changes []stagedChange) {
 	slabs := make([]*slab, 0, MaxPrefetchCount)
 	for index := range changes {
 		change := &changes[index]
-		if size := getRecordSize(&change.row, &change.payload); change.putsNew && !s.slabs[change.committed.location.getClass()].fitsInPlace(size) {
-			slabs = append(slabs, &s.slabs[getInitialClass(size, &change.payload)])
+		if class := getSizeClass(getRecordSize(&change.row)); change.putsNew && class != change.committed.location.getClass() {
+			slabs = append(slabs, &s.slabs[class])
 		}
 	}
 	prefetch.RequestValues(slabs)

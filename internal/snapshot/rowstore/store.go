@@ -1,8 +1,8 @@
 // Package rowstore holds the rows of one shard of a view, outside the Go heap.
 //
 // Records lie in dense slabs by size, a hash index finds them by key hash, and
-// pages list them by first event for snapshots and expiry. Large payloads lie in slabs of their
-// own (payload.go). A removed row is overwritten, and its memory returns to the kernel, at once.
+// pages list them by first event for snapshots and expiry. Removed content is
+// overwritten, and its memory returns to the kernel, at once.
 //
 // With a rowfile.File, the slabs are in shared memory, and a later process can attach to the last commit.
 //
@@ -30,8 +30,6 @@ type Store struct {
 	PinMask uint32
 	// GetMetadata returns what each commit stores in the Store's file. The writer calls it.
 	GetMetadata func(rowCount int) rowfile.Metadata
-	// LocatePayload is that of the view's definition, or nil. Set it before the first row.
-	LocatePayload func(state []byte) (offset int, position uint64)
 
 	seed    maphash.Seed
 	staging staging
@@ -47,9 +45,6 @@ type Store struct {
 	growingPage  *page
 	expired      expiredRows
 	memory       slabMemory
-	// retiredSlots are those to which only the last commit refers. mustClearHoles is set by a change after which no hole may keep a payload.
-	retiredSlots   []payloadReference
-	mustClearHoles bool
 
 	// readMutex guards the next three fields and the lengths of the slabs' block lists.
 	readMutex spinningMutex
@@ -59,9 +54,8 @@ type Store struct {
 	// isStagingVisible is set while a commit is under way, and the staging area is read-only.
 	isStagingVisible bool
 	slabs            [classCount]slab
-	payloadSlabs     [payloadClassCount]payloadSlab
 
-	// Each of tableMutexes guards one table, and the records and payloads that it refers to. Readers
+	// Each of tableMutexes guards one table and the records that it refers to. Readers
 	// lock it after readMutex; the writer holds one at a time, and not with readMutex.
 	tableMutexes [tableCount]spinningMutex
 	tables       [tableCount]table
@@ -72,9 +66,6 @@ func New() *Store {
 	s := &Store{seed: maphash.MakeSeed(), pages: map[uint32]*page{}}
 	for class := 1; class < classCount; class++ {
 		s.slabs[class] = newSlab(class, &s.memory, &s.readMutex)
-	}
-	for class := range s.payloadSlabs {
-		s.payloadSlabs[class].slab = newSlab(classCount+class, &s.memory, &s.readMutex)
 	}
 	return s
 }
@@ -88,22 +79,16 @@ func (s *Store) ReadRow(keyHash entry.KeyHash) (row snapshot.Row, found bool, po
 	tableMutex := &s.tableMutexes[l.fingerprint.getTableIndex()]
 	tableMutex.RLock()
 	defer tableMutex.RUnlock()
-	found, unresolved := s.findRow(&l, keyHash, s.isStagingVisible, &row)
-	if !found || s.isExpired(row.Expiry, s.expiredThrough) {
+	if !s.getRow(&l, keyHash, s.isStagingVisible, &row) || s.isExpired(row.Expiry, s.expiredThrough) {
 		return snapshot.Row{}, false, s.position
-	} else if unresolved == nil {
-		return row.Clone(), true, s.position
 	}
-	keySize := len(row.Key)
-	content := s.appendResolvedState(append(make([]byte, 0, unresolved.getWholeSize()-headerSize), row.Key...), unresolved, false)
-	row.Key, row.State = content[:keySize:keySize], content[keySize:]
-	return row, true, s.position
+	return row.Clone(), true, s.position
 }
 
 // Usage is the size of a Store.
 type Usage struct {
 	RowCount int
-	// MemoryBytes covers the records, the payloads, the index and the pages.
+	// MemoryBytes covers the records, the index and the pages.
 	MemoryBytes int
 }
 
@@ -115,9 +100,6 @@ func (s *Store) GetUsage() Usage {
 	usage := Usage{RowCount: s.rowCount - s.expired.rowCount, MemoryBytes: s.rowCount * memberSize}
 	for class := range s.slabs {
 		usage.MemoryBytes += s.slabs[class].getMemoryBytes()
-	}
-	for class := range s.payloadSlabs {
-		usage.MemoryBytes += s.payloadSlabs[class].getMemoryBytes()
 	}
 	for index := range s.tables {
 		usage.MemoryBytes += s.tables[index].capacity * slotSize
@@ -139,11 +121,6 @@ func (s *Store) Clear() {
 	}
 	for class := range s.slabs {
 		s.slabs[class].freeRecords()
-	}
-	for class := range s.payloadSlabs {
-		slots := &s.payloadSlabs[class]
-		slots.freeRecords()
-		*slots = payloadSlab{slab: slots.slab}
 	}
 	for index := range s.tables {
 		blockpool.FreeBlocks(s.tables[index].blocks)
@@ -175,20 +152,18 @@ func (s *Store) findKey(f fingerprint, keyHash entry.KeyHash) (found location, s
 	})
 }
 
-// putRow replaces the row of change's key hash, in its page, or else adds the row to change.page.
-func (s *Store) putRow(change *stagedChange, committed lookup) {
-	row, payload := &change.row, &change.payload
+// putRow replaces the row of the same key hash, in its page, or else adds row to newPage.
+func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	s.completeLookup(&committed, row.KeyHash)
-	s.mustClearHoles = s.mustClearHoles || row.NeedsRebuild
-	f, old, slotIndex, size := committed.fingerprint, committed.location, committed.slotIndex, getRecordSize(row, payload)
-	class := getInitialClass(size, payload)
+	f, old, slotIndex, size := committed.fingerprint, committed.location, committed.slotIndex, getRecordSize(row)
+	class := getSizeClass(size)
 	if old != 0 && s.isExpired(s.getRecord(old).getExpiry(), s.expiredThrough) {
 		s.deleteRow(row.KeyHash)
 		old = 0
 	}
 	if old == 0 {
 		added := newLocation(class, s.slabs[class].allocateRecord(size))
-		s.memory.addRecord(s.getRecord(added), row, payload, change.page, 0)
+		s.memory.addRecord(s.getRecord(added), row, newPage, 0)
 		s.linkRecord(f, added)
 		return
 	}
@@ -202,17 +177,14 @@ func (s *Store) putRow(change *stagedChange, committed lookup) {
 		p.setExpiry(memberIndex, row.Expiry)
 	}
 	s.memory.subtractChecksum(oldRecord)
-	if keepsSlot := payload.size != 0 && change.payload.slot == nil; !keepsSlot {
-		s.retireSlot(oldRecord)
-	}
-	if s.slabs[old.getClass()].fitsInPlace(size) {
+	if class == old.getClass() && class != oversizeClass {
 		s.memory.file.SaveUndo(oldRecord, oldRecord.getSize())
-		s.changeTable(f, func(*table) { oldRecord.encodeRow(row, payload, number, memberIndex) })
+		s.changeTable(f, func(*table) { oldRecord.encodeRow(row, number, memberIndex) })
 		s.memory.addChecksum(oldRecord)
 		return
 	}
 	added := newLocation(class, s.slabs[class].allocateRecord(size))
-	s.memory.addRecord(s.getRecord(added), row, payload, number, memberIndex)
+	s.memory.addRecord(s.getRecord(added), row, number, memberIndex)
 	s.changeTable(f, func(t *table) { t.setSlot(slotIndex, packSlot(f, added)) })
 	s.removeRecord(old)
 }
@@ -242,8 +214,6 @@ func (s *Store) deleteRow(keyHash entry.KeyHash) {
 	}
 	s.savePreimage(oldRecord.getPage(), keyHash, oldRecord)
 	s.memory.subtractChecksum(oldRecord)
-	s.retireSlot(oldRecord)
-	s.mustClearHoles = true
 	s.removeMember(oldRecord.getPage(), oldRecord.getMemberIndex())
 	s.changeTable(f, func(t *table) { t.removeSlot(slotIndex) })
 	s.removeRecord(old)

@@ -175,7 +175,7 @@ func TestLookupIsNotReusedAfterCommitOrClear(t *testing.T) {
 			store.Clear()
 		}
 		store.StageRow(newRow(1, len(step), 1), 0)
-		store.VisitStaged(false, func(committed, _ *snapshot.Row) {
+		store.VisitStaged(func(committed, _ *snapshot.Row) {
 			if exists := len(committed.Key) != 0; exists != (step == "update") {
 				t.Errorf("%s: a committed row exists: %t", step, exists)
 			}

@@ -20,20 +20,17 @@ func (s *Store) VisitStagedKeys(visit func(entry.KeyHash)) {
 // hashes, or with a nil row. It is safe for concurrent use. visit delays commits, and must not keep the row.
 func (s *Store) VisitRows(keyHashes []entry.KeyHash, visit func(keyHash entry.KeyHash, row *snapshot.Row, page uint32)) {
 	var row snapshot.Row
-	var buffer []byte
 	s.captureMutex.RLock()
 	defer s.captureMutex.RUnlock()
 	var fingerprints [MaxPrefetchCount]fingerprint
 	for index, keyHash := range keyHashes {
 		fingerprints[index] = s.getFingerprint(keyHash)
 	}
-	s.prefetchWholeRows(fingerprints[:len(keyHashes)])
+	s.prefetchRecords(fingerprints[:len(keyHashes)])
 	for index, keyHash := range keyHashes {
 		if found, _, ok := s.findKey(fingerprints[index], keyHash); ok {
-			r := s.getRecord(found)
-			r.decodeRow(&row)
-			s.resolveState(r, &row, false, &buffer)
-			visit(keyHash, &row, r.getPage())
+			s.getRecord(found).decodeRow(&row)
+			visit(keyHash, &row, s.getRecord(found).getPage())
 		} else {
 			visit(keyHash, nil, 0)
 		}
