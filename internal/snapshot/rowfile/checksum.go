@@ -12,6 +12,8 @@ import (
 
 const (
 	tagSize = aes.BlockSize
+	// SealedTagSize is the size of a SealedTag.
+	SealedTagSize = tagSize
 	// keyContext carries the version of the files' layout, and of the records in them.
 	keyContext = "chainlog/v1/row-file/"
 )
@@ -39,6 +41,7 @@ type Checksum struct {
 	// These buffers would otherwise escape to the heap at each call.
 	nonce   [12]byte
 	tag     [tagSize]byte
+	sealed  SealedTag
 	message []byte
 }
 
@@ -73,18 +76,38 @@ func (c *Checksum) hasTag(use domain, data, tag []byte) bool {
 	return subtle.ConstantTimeCompare(c.computeTag(use, data)[:], tag) == 1
 }
 
-// AddRecord adds record to the set.
-func (c *Checksum) AddRecord(record []byte) {
+// SealedTag is a record's tag, encrypted once more, since the sum of known tags could be forged. It may be stored with its record.
+type SealedTag [SealedTagSize]byte
+
+// AddRecord adds record to the set. It sets sealed, unless that is nil.
+func (c *Checksum) AddRecord(record []byte, sealed *SealedTag) {
 	tag := c.computeTag(recordDomain, record)
 	c.sum[0] += littleEndian.Uint64(tag[:])
 	c.sum[1] += littleEndian.Uint64(tag[8:])
+	if sealed != nil {
+		c.finalizer.Encrypt(sealed[:], tag[:])
+	}
 }
 
-// RemoveRecord undoes AddRecord.
-func (c *Checksum) RemoveRecord(record []byte) {
-	tag := c.computeTag(recordDomain, record)
-	c.sum[0] -= littleEndian.Uint64(tag[:])
-	c.sum[1] -= littleEndian.Uint64(tag[8:])
+// RemoveRecord undoes AddRecord. It reads record only if sealed is nil or zero.
+func (c *Checksum) RemoveRecord(record []byte, sealed *SealedTag) {
+	if sealed == nil || *sealed == (SealedTag{}) {
+		c.computeTag(recordDomain, record)
+	} else {
+		c.finalizer.Decrypt(c.tag[:], sealed[:])
+	}
+	c.sum[0] -= littleEndian.Uint64(c.tag[:])
+	c.sum[1] -= littleEndian.Uint64(c.tag[8:])
+}
+
+// AddStoredRecord is AddRecord for a record of an earlier process. It reports whether sealed is nil, zero or the record's.
+func (c *Checksum) AddStoredRecord(record []byte, sealed *SealedTag) bool {
+	if sealed == nil || *sealed == (SealedTag{}) {
+		c.AddRecord(record, nil)
+		return true
+	}
+	c.AddRecord(record, &c.sealed)
+	return subtle.ConstantTimeCompare(c.sealed[:], sealed[:]) == 1
 }
 
 // AddChecksum adds the records of other.

@@ -148,10 +148,8 @@ func (b *attachedBlock) scanRecords(checksum *rowfile.Checksum) error {
 		switch r := b.slab.getRecord(index); {
 		case r.isUnused():
 			b.holes = append(b.holes, index)
-		case r.getSize() > len(r):
+		case r.getSize() > len(r), !checksum.AddStoredRecord(r.getChecksumInput(), r.getSealedTag()):
 			return rowfile.ErrUnauthentic
-		default:
-			checksum.AddRecord(r.getChecksumInput())
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ func (s *Store) LoadRows(rows []snapshot.Row, pages []uint32) error {
 	var fingerprints [MaxPrefetchCount]fingerprint
 	s.captureMutex.Lock()
 	for index := range rows {
-		size := getRecordSize(&rows[index])
+		size := getSlotSize(&rows[index])
 		class := getSizeClass(size)
 		locations[index] = newLocation(class, s.slabs[class].allocateRecord(size))
 		records[index] = s.getRecord(locations[index])
@@ -35,7 +35,7 @@ func (s *Store) LoadRows(rows []snapshot.Row, pages []uint32) error {
 	if s.memory.file.IsShared() {
 		checksum = s.memory.file.NewChecksum()
 		for _, r := range records[:len(rows)] {
-			checksum.AddRecord(r.getChecksumInput())
+			checksum.AddRecord(r.getChecksumInput(), r.getSealedTag())
 		}
 	}
 

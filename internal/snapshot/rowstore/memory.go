@@ -61,19 +61,19 @@ func (m *slabMemory) addRecord(slot record, row *snapshot.Row, page uint32, memb
 }
 
 func (m *slabMemory) clearRecord(r record) {
-	m.file.SaveUndo(r, r.getSize())
+	m.file.SaveUndo(r, r.getUsedSize())
 	clear(r)
 }
 
 func (m *slabMemory) addChecksum(r record) {
 	if m.file.IsShared() {
-		m.file.Checksum.AddRecord(r.getChecksumInput())
+		m.file.Checksum.AddRecord(r.getChecksumInput(), r.getSealedTag())
 	}
 }
 
 func (m *slabMemory) subtractChecksum(r record) {
 	if m.file.IsShared() {
-		m.file.Checksum.RemoveRecord(r.getChecksumInput())
+		m.file.Checksum.RemoveRecord(r.getChecksumInput(), r.getSealedTag())
 	}
 }
 

@@ -6,9 +6,10 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
-// record is a row in a slab: a header, the key, the state and padding.
+// record is a row in a slab: a header, the key, the state and padding, which may start with a rowfile.SealedTag.
 // Integers are little-endian, positions have 48 bits, and the state's size has 24. An unused slot is zero.
 // Records outlive the process, so a change of the layout or of the size classes needs a new rowfile.keyContext.
 type record []byte
@@ -38,8 +39,6 @@ const (
 
 var littleEndian = binary.LittleEndian
 
-func getRecordSize(row *snapshot.Row) int { return headerSize + len(row.Key) + len(row.State) }
-
 func (r record) getKeyHash() entry.KeyHash { return entry.KeyHash(r[keyHashOffset:]) }
 func (r record) getPage() uint32           { return littleEndian.Uint32(r[pageOffset:]) }
 func (r record) getExpiry() uint32         { return littleEndian.Uint32(r[expiryOffset:]) }
@@ -61,6 +60,17 @@ func (r record) getSize() int {
 	}
 	return headerSize + keySize + r.getStateSize()
 }
+
+// getSealedTag returns the start of the padding, or nil if that is too short. The tag is zero unless this release has stored r in a shared file.
+func (r record) getSealedTag() *rowfile.SealedTag {
+	if padding := r[r.getSize():]; len(padding) >= rowfile.SealedTagSize {
+		return (*rowfile.SealedTag)(padding)
+	}
+	return nil
+}
+
+// getUsedSize returns the number of bytes after which r is zero.
+func (r record) getUsedSize() int { return min(r.getSize()+rowfile.SealedTagSize, len(r)) }
 
 func (r record) trimPadding() record      { return r[:r.getSize()] }
 func (r record) getChecksumInput() []byte { return r[keyHashOffset:r.getSize()] }

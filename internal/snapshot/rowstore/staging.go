@@ -232,7 +232,7 @@ func (s *Store) prefetchDestinations(changes []stagedChange) {
 	slabs := make([]*slab, 0, MaxPrefetchCount)
 	for index := range changes {
 		change := &changes[index]
-		if class := getSizeClass(getRecordSize(&change.row)); change.putsNew && class != change.committed.location.getClass() {
+		if class := getSizeClass(getSlotSize(&change.row)); change.putsNew && class != change.committed.location.getClass() {
 			slabs = append(slabs, &s.slabs[class])
 		}
 	}

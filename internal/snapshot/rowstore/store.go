@@ -155,7 +155,7 @@ func (s *Store) findKey(f fingerprint, keyHash entry.KeyHash) (found location, s
 // putRow replaces the row of the same key hash, in its page, or else adds row to newPage.
 func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	s.completeLookup(&committed, row.KeyHash)
-	f, old, slotIndex, size := committed.fingerprint, committed.location, committed.slotIndex, getRecordSize(row)
+	f, old, slotIndex, size := committed.fingerprint, committed.location, committed.slotIndex, getSlotSize(row)
 	class := getSizeClass(size)
 	if old != 0 && s.isExpired(s.getRecord(old).getExpiry(), s.expiredThrough) {
 		s.deleteRow(row.KeyHash)
@@ -178,7 +178,7 @@ func (s *Store) putRow(row *snapshot.Row, newPage uint32, committed lookup) {
 	}
 	s.memory.subtractChecksum(oldRecord)
 	if class == old.getClass() && class != oversizeClass {
-		s.memory.file.SaveUndo(oldRecord, oldRecord.getSize())
+		s.memory.file.SaveUndo(oldRecord, oldRecord.getUsedSize())
 		s.changeTable(f, func(*table) { oldRecord.encodeRow(row, number, memberIndex) })
 		s.memory.addChecksum(oldRecord)
 		return
