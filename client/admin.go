@@ -5,7 +5,6 @@ import (
 	"context"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,7 +72,7 @@ func (c *Client) listAgreedStates(ctx context.Context, shard entry.ShardName, qu
 	})
 }
 
-// isSameRevokedKey ignores the fields that describeRevokedKey merges, and HasNeverDelegated, which needs history.
+// isSameRevokedKey ignores the fields that describeRevokedKey merges.
 func isSameRevokedKey(a, b *api.RevokedKey) bool {
 	return a.GetCanSign() == b.GetCanSign() && a.GetTargetCount() == b.GetTargetCount() &&
 		slices.EqualFunc(a.GetRevocations(), b.GetRevocations(), func(a, b *api.KeyRevocation) bool { return proto.Equal(a, b) })
@@ -205,7 +204,7 @@ func (c *Client) IssueGrants(ctx context.Context, shard entry.ShardName, grants 
 }
 
 // FindEqualGrants returns the receipt of each grant that its key already holds from a grant of the
-// Client's key, and a zero Result for the others. A flattened copy that a revocation has missed does not count.
+// Client's key, and a zero Result for the others.
 func (c *Client) FindEqualGrants(ctx context.Context, shard entry.ShardName, grants []GrantRequest) ([]Result, error) {
 	results := make([]Result, len(grants))
 	own, err := c.ListAcceptedGrants(ctx, shard, c.signer.GetPublicKey())
@@ -218,35 +217,18 @@ func (c *Client) FindEqualGrants(ctx context.Context, shard entry.ShardName, gra
 	}
 	lookups, lookupCtx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
-	listMissedCopies := sync.OnceValues(func() ([]uint64, error) { return c.listMissedCopies(lookupCtx, shard) })
 	for i := range grants {
 		lookups.Go(func() error {
 			held, err := c.listGrants(lookupCtx, shard, newHeldGrantsQuery(grants[i].PublicKey))
 			for _, grant := range slices.Backward(held) {
 				if err == nil && results[i].Outcome == "" && isIssuer[grant.Parent] && isSameGrant(&grant.Grant, &grants[i]) {
-					var missed []uint64
-					if missed, err = listMissedCopies(); err == nil && !slices.Contains(missed, grant.Position) {
-						results[i], err = c.getGrantReceipt(lookupCtx, shard, grant)
-					}
+					results[i], err = c.getGrantReceipt(lookupCtx, shard, grant)
 				}
 			}
 			return err
 		})
 	}
 	return results, lookups.Wait()
-}
-
-// listMissedCopies returns the flattened copies among ListMissedGrants. It needs no other shard.
-func (c *Client) listMissedCopies(ctx context.Context, shard entry.ShardName) ([]uint64, error) {
-	missed, err := c.ListMissedGrants(ctx, shard, true)
-	if err != nil || len(missed) == 0 {
-		return nil, err
-	}
-	state, err := c.GetConfirmedVerifier(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(missed, func(position uint64) bool { return !state.GetRevocations().HasIssuerKeys(position) }), nil
 }
 
 // getGrantReceipt returns a zero Result if held was rotated to its key, which has not accepted it.

@@ -20,11 +20,7 @@ const maxNamedGrants = 10
 // pattern. For a wildcard, that includes the grants that were derived from those in another shard. The error has
 // entry.CodeUnsafeChange if it names such grants.
 func (c *Client) CheckRevoked(ctx context.Context, pattern entry.ShardName, key entry.PublicKey) error {
-	copies, err := c.planFlattenedCopies(ctx, pattern, key)
-	if len(copies) > 0 {
-		err = entry.Errorf(entry.CodeUnsafeChange, "copies of grants below key %s remain live in %v; revoke the key again", key, slices.Sorted(maps.Keys(copies)))
-	}
-	return errors.Join(c.CheckRotated(ctx, pattern, key, entry.PublicKey{}), err)
+	return c.CheckRotated(ctx, pattern, key, entry.PublicKey{})
 }
 
 // CheckRotated is CheckRevoked for oldKey, except for the grants that newKey holds and their descendants, and for the

@@ -74,12 +74,6 @@ func (c *Client) checkLastEpoch(ctx context.Context, shard entry.ShardName, size
 	if maxNumber == entry.MaxEpochNumber {
 		return nil
 	}
-	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
-	if err != nil {
-		return err
-	} else if state.GetFeatureLevel() < entry.KindEpoch.GetFeatureLevel() {
-		return entry.Errorf(entry.CodeUnsupportedVersion, "a recovery leaves no epoch at feature level %d", state.GetFeatureLevel())
-	}
 	for record, err := range c.FindRecords(ctx, shard, Query{Kind: entry.KindEpoch, To: size, AllowIncomplete: true}) {
 		if err != nil {
 			return err

@@ -47,7 +47,7 @@ func (c *Client) findPortCutoffs(ctx context.Context, bounds map[entry.ShardName
 			if err != nil {
 				return nil, err
 			}
-		} else if cutoff.coversHold(hold) && registry.GetFeatureLevel() >= entry.KindSplit.GetFeatureLevel() {
+		} else if cutoff.coversHold(hold) {
 			// A split that was appended for an existing port follows its opening, whatever the clocks show.
 			splits, err := getSplits()
 			if err != nil {

@@ -24,9 +24,6 @@ func containsRevocation(known []knownRevocation, digest entry.Hash) bool {
 
 // listRevocations also returns the refusal that a reinstatement by issuer would get, with entry.CodeUnsafeChange.
 func (c *Client) listRevocations(ctx context.Context, shard entry.ShardName, issuer, key entry.PublicKey) (known []knownRevocation, refusal, _ error) {
-	if state, err := c.getRegistryForRevocations(ctx, shard.GetCountry()); state == nil {
-		return nil, nil, err
-	}
 	described, err := c.describeRevokedKey(ctx, shard, issuer, key)
 	for index, listed := range slices.Concat(described.GetRevocations(), described.GetPooledRevocations()) {
 		decoded, err := entry.Decode(listed.GetEntry())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
-	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
@@ -25,16 +23,10 @@ import (
 // pattern is a shard, or a country's shards and registry, as in "nl/*". Once any of them has saved a country's
 // revocation, the nodes complete it. A shard that needed no entry has no result, or the receipt of the earlier
 // revocation. Once all entries are saved, the error is that of CheckRevoked.
-//
-// Below entry.FeatureLevelRecordedFacts it appends only the entries of PlanRevocation.
 func (c *Client) Revoke(ctx context.Context, pattern entry.ShardName, key entry.PublicKey) ([]Result, error) {
 	revocation, err := c.newKeyRevocation(ctx, pattern, key)
 	if err != nil {
 		return nil, err
-	}
-	planCopies := sync.OnceValues(func() (map[entry.ShardName][]entry.Entry, error) { return c.planFlattenedCopies(ctx, pattern, key) })
-	if key == c.signer.GetPublicKey() {
-		_, _ = planCopies() // The key cannot read afterwards. The second call returns the error.
 	}
 	return c.changeKey(ctx, pattern, key, entry.PublicKey{}, func() ([]Result, error) {
 		results, err := c.changeShards(ctx, pattern, func(shard entry.ShardName) []Result { return revocation.appendTo(ctx, shard) })
@@ -51,15 +43,11 @@ func (c *Client) Revoke(ctx context.Context, pattern entry.ShardName, key entry.
 		if err != nil || hasFailure(results) {
 			return results, err
 		}
-		// Each shard then bars the key when Revoke returns. A copy's own revoke entry would also be refused if a node forwarded one of these first.
+		// Each shard then bars the key when Revoke returns.
 		for _, signed := range revocation.savedEntries.Range {
 			c.forwardRevocation(ctx, signed.(*entry.Entry))
 		}
-		copies, err := planCopies()
-		for _, shard := range slices.Sorted(maps.Keys(copies)) {
-			results = append(results, setShard(shard, c.AppendEntries(ctx, shard, copies[shard]...))...)
-		}
-		return results, err
+		return results, nil
 	})
 }
 
@@ -77,9 +65,7 @@ type keyRevocation struct {
 	sourceShards []entry.ShardName
 	// savedEntries maps the digest of each saved entry to that *entry.Entry.
 	savedEntries sync.Map
-	// isSupported reports that the country's feature level has the revoke_key entry.
-	isSupported bool
-	isSaved     atomic.Bool
+	isSaved      atomic.Bool
 	// substitute is a shard that would accept a country's revocation, and does not need it.
 	substitute atomic.Pointer[entry.ShardName]
 }
@@ -97,24 +83,11 @@ func (c *Client) newKeyRevocation(ctx context.Context, pattern entry.ShardName, 
 	if err != nil {
 		return nil, err
 	}
-	state, err := c.getRegistryForRevocations(ctx, scope.GetCountry())
-	revocation.isSupported = state != nil
-	if revocation.isSupported && revocation.fields.Country != "" {
+	state, err := c.GetCachedRegistry(ctx, scope.GetCountry())
+	if err == nil && revocation.fields.Country != "" {
 		revocation.sourceShards = keyhistory.ListSourceShards(state)
 	}
 	return revocation, err
-}
-
-// getRegistryForRevocations returns nil if the feature level of country lacks the revoke_key entry.
-func (c *Client) getRegistryForRevocations(ctx context.Context, country string) (*registry.State, error) {
-	state, err := c.GetCachedRegistry(ctx, country)
-	if err == nil && state.GetFeatureLevel() < entry.KindRevokeKey.GetFeatureLevel() {
-		state, err = c.GetRegistry(ctx, country)
-	}
-	if err != nil || state.GetFeatureLevel() < entry.KindRevokeKey.GetFeatureLevel() {
-		return nil, err
-	}
-	return state, nil
 }
 
 // listFormerKeys returns the former keys for the entry of shard. Each shard gets only those that it has reported, so
@@ -175,10 +148,9 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 
 // ListMissedGrants returns the positions of the live grants of shard that a revocation was meant to end, without their
 // descendants, as any replica of a majority reports them. It needs the read permission.
-// With omitUncompared, it may lack flattened copies, and needs no other shard.
-func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName, omitUncompared bool) (positions []uint64, _ error) {
+func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName) (positions []uint64, _ error) {
 	query := newHeldGrantsQuery(c.signer.GetPublicKey())
-	query.includeMissed, query.omitUncompared = true, omitUncompared
+	query.includeMissed = true
 	states, err := c.listAgreedStates(ctx, shard, query, isSameRevokedKey)
 	for _, state := range states {
 		positions = append(positions, state.missedGrants...)
@@ -223,7 +195,7 @@ func (r *keyRevocation) appendTo(ctx context.Context, shard entry.ShardName) (re
 	c, key := r.client, r.fields.PublicKey
 	remaining, err := c.PlanRevocation(ctx, shard, key)
 	var described *api.RevokedKey
-	if err == nil && r.isSupported {
+	if err == nil {
 		described, err = c.describeRevokedKey(ctx, shard, c.getIssuerKey(ctx, shard), key)
 	}
 	if described.GetCanSign() && r.fields.Country != "" && (!shard.IsRegistry() || r.substitute.Load() == nil) {
@@ -276,7 +248,7 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 	formerKeys, entries := make([][]entry.PublicKey, len(shards)), make([][]entry.Entry, len(shards))
 	failures := MapShards(shards, func(shard entry.ShardName) (err error) {
 		index := slices.Index(shards, shard)
-		if entries[index], err = c.PlanRevocation(ctx, shard, key); err != nil || !revocation.isSupported {
+		if entries[index], err = c.PlanRevocation(ctx, shard, key); err != nil {
 			return err
 		}
 		described, err := c.describeRevokedKey(ctx, shard, entry.PublicKey{}, key)
@@ -286,24 +258,16 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 		}
 		return err
 	})
-	isForwarded := revocation.isSupported && revocation.fields.Country != ""
+	isForwarded := revocation.fields.Country != ""
 	if index := slices.Index(failures, nil); isForwarded && index >= 0 && slices.ContainsFunc(failures, isUnreachable) {
 		entries[index] = []entry.Entry{revocation.buildEntry(formerKeys[index])}
 	} else if err := errors.Join(failures...); err != nil {
 		return nil, err
 	}
-	planned, err := c.planFlattenedCopies(ctx, pattern, key)
-	if err != nil && (!isForwarded || !isUnreachable(err)) {
-		return nil, err
-	}
-	combined := revocation.buildEntry(slices.Concat(formerKeys...)).RevokeKey
+	planned := map[entry.ShardName][]entry.Entry{}
 	for index, shard := range shards {
 		if failures[index] == nil {
-			copies, err := c.omitLinkedCopies(ctx, shard, combined, planned[shard])
-			if err != nil {
-				return nil, err
-			}
-			planned[shard] = slices.Concat(copies, entries[index])
+			planned[shard] = entries[index]
 		}
 	}
 	return planned, nil

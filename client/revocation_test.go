@@ -37,13 +37,3 @@ func TestReplicaWithoutHistoryDoesNotDenyThatAKeyHeldAGrant(t *testing.T) {
 		}
 	}
 }
-
-func TestRevocationAtLevelOneNeedsNoDescriptionFromAMajority(t *testing.T) {
-	t.Parallel()
-	cluster := fakecluster.StartAtLevel(t, 3, entry.FeatureLevelInitial)
-	key := cluster.CreateShard("nl").AddWriter("scanner", entry.PermissionAppend).GetPublicKey()
-	alterMajority(cluster, func(response *api.GetWriterStateResponse) { response.RevokedKey = nil })
-	logClient := cluster.NewClient(cluster.Country.AdminSigner)
-	requireEqual(t, "entry count", len(testutil.Must(logClient.PlanRootRevocation(t.Context(), "nl/*", key))["nl"]), 1)
-	testutil.RequireNoError(t, logClient.Reinstate(t.Context(), "nl/*", key))
-}

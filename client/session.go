@@ -56,7 +56,6 @@ type stateQuery struct {
 	includeFormer     bool
 	includeSuccessors bool
 	includeMissed     bool
-	omitUncompared    bool
 	targets           []uint64
 	previousGrant     uint64
 	forPort           entry.ShardName
@@ -308,7 +307,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
 		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, IncludeMissedGrants: query.includeMissed, Pins: c.listRequestPins(route.state, shard, query),
-		OmitUncomparedCopies: query.omitUncompared,
+		OmitUncomparedCopies: query.includeMissed,
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {

@@ -19,15 +19,8 @@ func (c *Client) PlanSplit(ctx context.Context, port entry.ShardName, portID ent
 	if refusal != nil {
 		return entry.PlanSplit{}, fmt.Errorf("split %s from shard %s: %w", port, state.shard, refusal)
 	}
-	registry, err := c.GetRegistry(ctx, port.GetCountry())
-	if err != nil {
-		return entry.PlanSplit{}, err
-	}
-	// Another process with this key can take a sequence number before the nodes submit the split.
-	if content.Grant = grant.Position; registry.GetFeatureLevel() < content.GetFeatureLevel() {
-		session := newSession(state.shardID, grant)
-		content = session.addHeader(content, session.firstSequence)
-	}
+	// The split has no sequence number, since another process with this key can take one before the nodes submit it.
+	content.Grant = grant.Position
 	content.Sign(state.shardID, c.signer)
 	return entry.PlanSplit{Port: port, Entry: content.Encode()}, nil
 }

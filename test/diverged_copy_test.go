@@ -16,7 +16,7 @@ import (
 // with each of three backups on its second node.
 func checkCopiesOfRestoredReplicas(t *testing.T, level entry.FeatureLevel, epochCount uint64) (cluster *harness.Cluster, abandonedBackup, currentBackup string) {
 	t.Helper()
-	cluster = harness.StartCluster(t, devcluster.Options{FeatureLevel: level})
+	cluster = startClusterAtLevel(t, devcluster.Options{FeatureLevel: level})
 	shortAbandonedBackup, abandonedBackup, currentBackup := t.TempDir(), t.TempDir(), t.TempDir()
 	appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "backup", "nl/*", shortAbandonedBackup)
@@ -33,6 +33,7 @@ func checkCopiesOfRestoredReplicas(t *testing.T, level entry.FeatureLevel, epoch
 	cluster.MustRun("", "backup", "nl/*", currentBackup)
 	cluster.MustRun(harness.FormatEvents("second", 3), "append", "nl/rtm")
 	stopLastReplicaAt(t, cluster, 7+epochCount)
+	cluster.SetExecutable(harness.GetExecutable(t))
 	cluster.MustStart(cluster.Nodes[0])
 
 	oneCopy, twoCopies := fmt.Sprintf("[{1 %d [nl-1]}]", 7+epochCount), fmt.Sprintf("[{1 %d [nl-1 nl-2]} {%d %d [nl-1]}]", 4+epochCount, 5+epochCount, 7+epochCount)

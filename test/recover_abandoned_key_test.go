@@ -98,6 +98,7 @@ func TestEraseCoversAKeyThatOnlyAFormerReplicaHasAtTheFirstFeatureLevel(t *testi
 	wipeNodes(t, f.lagging)
 	f.MustStart(f.current, f.lagging, f.incoming)
 	f.waitForRecovery(t, "--head", f.headDirectory, "--lost-node", f.outgoing.Name)
+	f.UpgradeStoppedCountry()
 	f.MustRun("", "erase", "nl/rtm", "--key", "unknown while the former replica is down")
 	f.MustRun("", "erase", "nl/rtm", "--key", "abandoned", "--prepare", filepath.Join(t.TempDir(), "proposal"))
 	f.MustStart(f.outgoing)

@@ -32,6 +32,7 @@ func checkRecoveryWithContradictingLog(t *testing.T, receiptCount int) {
 	}
 	recoverRegistryAt(t, cluster, 2)
 	testutil.RequireNoError(t, waitForRecoverOutcome(t, cluster, "changed during the recovery", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)))
+	migrateRecoveredCountry(t, cluster)
 	requireResumedShard(t, cluster)
 	testutil.RequireNoError(t, checkChainHashes(cluster, receipts))
 }
@@ -47,10 +48,18 @@ func TestRecoverDoesNotReplaceADamagedRecordByAnUnappliedEntry(t *testing.T) {
 	recoverRegistryAt(t, cluster, 2)
 	cluster.MustRun("", "recover", "nl/rtm", "--accept-loss-after", offer)
 	removeQuarantinedDamage(t, cluster, damagedKey)
+	migrateRecoveredCountry(t, cluster)
 	requireResumedShard(t, cluster)
 	if result := cluster.MustRun("", "read", "nl/rtm"); strings.Contains(result.Stdout, loggedKey) {
 		t.Fatalf("the shard has the unapplied entry: %s", result)
 	}
+}
+
+// migrateRecoveredCountry first resumes nl/vli, since the migration needs every shard.
+func migrateRecoveredCountry(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.WaitUntil(t, "nl/vli resumes", func() bool { return cluster.RecoverWithLoss("nl/vli").ExitCode == 0 })
+	cluster.MustRun("", "upgrade", "migrate", "nl")
 }
 
 // buildContradictingLog returns a stopped cluster whose first node has the last copy. Its damaged store
@@ -75,6 +84,7 @@ func buildContradictingLog(t *testing.T, input string) (*harness.Cluster, []harn
 	cluster.RecoverWithLoss("nl/*").RequireExitCode(t, 0)
 	receipts := harness.DecodeLines[harness.ResultLine](t, cluster.MustRun(input, "append", "nl/rtm"))
 	stopLastReplicaAt(t, cluster, receipts[len(receipts)-1].Position)
+	cluster.SetExecutable(harness.GetExecutable(t))
 	damageStateFiles(t, survivor)
 	corruptRow(t, survivor, 3) // The start would rebuild a final row, and resume from the store.
 	testutil.RequireNoError(t, os.RemoveAll(logDirectory))

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -14,16 +13,7 @@ import (
 
 func TestRecoveryWithDeferredEntriesKeepsEveryReceipt(t *testing.T) {
 	t.Parallel()
-	checkRecoveryWithDeferredEntries(t, devcluster.Options{})
-}
-
-func TestRecoveryAtFeatureLevel1DefersEntries(t *testing.T) {
-	t.Parallel()
-	checkRecoveryWithDeferredEntries(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
-}
-
-func checkRecoveryWithDeferredEntries(t *testing.T, options devcluster.Options) {
-	cluster := harness.StartCluster(t, options)
+	cluster := harness.StartCluster(t, devcluster.Options{})
 	hasDeferredEntries := func(process *devcluster.Process) bool {
 		log := testutil.Must(os.ReadFile(process.LogFile))
 		return bytes.Contains(log, []byte("defers_entries=true")) || bytes.Contains(log, []byte(`"defers_entries":true`))

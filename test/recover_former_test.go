@@ -35,7 +35,7 @@ func startMoveFixtureAtLevel(t *testing.T, level entry.FeatureLevel) *moveFixtur
 // startMoveFixtureAfter calls prepare for the outgoing node before it creates the shard.
 func startMoveFixtureAfter(t *testing.T, level entry.FeatureLevel, prepare func(outgoing *devcluster.Process)) *moveFixture {
 	t.Helper()
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: level, NodeCount: 7, Shards: []entry.ShardName{"nl/ams"}})
+	cluster := startClusterAtLevel(t, devcluster.Options{FeatureLevel: level, NodeCount: 7, Shards: []entry.ShardName{"nl/ams"}})
 	_, nodes := partitionNodes(t, cluster, "nl/_registry")
 	prepare(nodes[0])
 	directory := filepath.Join(t.TempDir(), "backup")

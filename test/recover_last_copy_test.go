@@ -23,12 +23,21 @@ func startClusterAfterLogErasure(t *testing.T) *harness.Cluster {
 
 func startClusterAtLevelAfterLogErasure(t *testing.T, level entry.FeatureLevel) *harness.Cluster {
 	t.Helper()
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/vli"}, FeatureLevel: level})
+	cluster := startClusterAtLevel(t, devcluster.Options{Shards: []entry.ShardName{"nl/vli"}, FeatureLevel: level})
 	waitForFirstLogErasure(t, cluster.Nodes[0])
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	cluster.MustRun("", "status", "nl/rtm", "--wait")
 	waitForPositionOnFirstNode(t, cluster, "nl/_registry", 2)
 	return cluster
+}
+
+// startClusterAtLevel uses the latest release at entry.FeatureLevelInitial, where only that release records no epoch.
+func startClusterAtLevel(t *testing.T, options devcluster.Options) *harness.Cluster {
+	t.Helper()
+	if options.FeatureLevel == entry.FeatureLevelInitial {
+		return harness.StartReleasedCluster(t, options)
+	}
+	return harness.StartCluster(t, options)
 }
 
 func waitForFirstLogErasure(t *testing.T, process *devcluster.Process) {

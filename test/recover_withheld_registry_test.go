@@ -34,7 +34,7 @@ func TestLostNodeWithholdsItsRegistryAfterARecoveryWithoutAnEpoch(t *testing.T) 
 	for _, changeCount := range []int{0, 6} {
 		t.Run(fmt.Sprint(changeCount, " changes since the recovery"), func(t *testing.T) {
 			t.Parallel()
-			cluster, directory := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.TempDir()
+			cluster, directory := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.TempDir()
 			cluster.MustRun("", "backup", "nl/*", directory)
 			setThreeAllowlists(cluster)
 			lost := cluster.Nodes[2]
@@ -42,6 +42,7 @@ func TestLostNodeWithholdsItsRegistryAfterARecoveryWithoutAnEpoch(t *testing.T) 
 			for i := range changeCount {
 				cluster.MustRun("", "network", "set", "nl", fmt.Sprint("127.0.0.0/", 16+i))
 			}
+			cluster.UpgradeStoppedCountry()
 			startWithWithheldRegistry(t, cluster, lost)
 			waitForProblem(t, cluster, "registry_withheld")
 			cluster.MustRun("", "network", "set", "nl", "127.0.0.1/32")
@@ -70,7 +71,7 @@ func TestLostNodeWithholdsItsRegistryAfterARecoveryWithoutAnEpoch(t *testing.T) 
 
 func TestWithheldRegistryBlocksNoFurtherRecovery(t *testing.T) {
 	t.Parallel()
-	cluster, olderDirectory, newerDirectory := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.TempDir(), t.TempDir()
+	cluster, olderDirectory, newerDirectory := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial}), t.TempDir(), t.TempDir()
 	cluster.MustRun("", "backup", "nl/*", olderDirectory)
 	cluster.MustRun("", "network", "set", "nl", "127.0.0.0/8")
 	cluster.MustRun(`{"key":"newer-key","type":"gate_in"}`, "append", "nl/rtm")
@@ -82,6 +83,7 @@ func TestWithheldRegistryBlocksNoFurtherRecovery(t *testing.T) {
 		return cluster.Run("", "recover", "nl/_registry", "--head", filepath.Join(olderDirectory, "heads")).ExitCode == 0
 	})
 	cluster.MustRun("", "status", "nl/_registry", "--wait")
+	cluster.UpgradeStoppedCountry()
 	restored := cluster.Nodes[2]
 	wipeNodes(t, restored)
 	restoreOnNode(cluster, restored, newerDirectory)
@@ -92,7 +94,11 @@ func TestWithheldRegistryBlocksNoFurtherRecovery(t *testing.T) {
 
 	wipeNodes(t, cluster.Nodes[:2]...)
 	cluster.MustStart(cluster.Nodes[:2]...)
-	waitForCountryRecovery(t, cluster, newerDirectory)
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", filepath.Join(newerDirectory, "heads")).ExitCode == 0
+	})
+	cluster.MustRun("", "upgrade", "migrate", "nl")
+	cluster.MustRun("", "status", "--wait")
 	if result := cluster.MustRun("", "network", "show", "nl"); !strings.Contains(result.Stdout, "127.0.0.0/8") {
 		t.Fatalf("the registry lacks the newer backup's allowlist: %s", result)
 	}

@@ -184,15 +184,7 @@ func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLost(t *testing.T) 
 func TestErasureReachesTheSalvagedRecordsOfANodeThatIsNamedAsLostAtTheFirstFeatureLevel(t *testing.T) {
 	t.Parallel()
 	cluster := eraseBesideSalvagedRecords(t, entry.FeatureLevelInitial, "erased-payload")
-	waitForProblem(t, cluster, "save this disk and replace it")
-	if result := cluster.Run("", "compact", "nl/rtm", "--timeout", "2s"); result.ExitCode == 0 {
-		t.Fatalf("expected a failure: %s", result)
-	}
-	var err error
-	if hasFileWithText(t, filepath.Join(cluster.Nodes[0].DataDirectory, "storage"), "erased-payload") {
-		err = errors.New("the node keeps the erased payload")
-	}
-	testutil.ExpectFailure(t, "keeps the erased payload", err)
+	waitForErasureInQuarantine(t, cluster, "erased-payload")
 }
 
 // eraseBesideSalvagedRecords recovers nl/rtm without the first node's longer, damaged store, and erases an event with payload that this has.

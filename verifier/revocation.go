@@ -17,18 +17,15 @@ type Revocations interface {
 	AcceptsIssuerKeys(grant *Grant) bool
 	HasIssuerKeys(position uint64) bool
 	HasIssuerKey(position uint64, key entry.PublicKey) bool
-	HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool
 	WasBelowKey(grant *Grant, key entry.PublicKey) bool
 	HasSignerPath(revocation *Revocation, position uint64) bool
 	HasFinalBackfill() bool
-	NeedsAccounts() bool
 	CountCharges(revocation *entry.RevokeKey, timestamp int64) int
 	ListRevocations() []*Revocation
 	ListRevocationsOf(key entry.PublicKey) []*Revocation
 	GetRevocation(digest entry.Hash) *Revocation
 	GetCoverage(revocation *Revocation, issuerPosition uint64) authority.Coverage
 	CheckBars(revocations []*Revocation, issuerPosition uint64) *entry.Error
-	CheckReplacedIssuerKey(key entry.PublicKey, issuerPosition uint64, timestamp int64) *entry.Error
 	HasCurrentSigner(e *entry.Entry, timestamp int64) bool
 	ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) []entry.PublicKey
 	ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant

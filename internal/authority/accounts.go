@@ -12,14 +12,7 @@ const (
 	maxChargeCount = 1 << 17
 	// maxChargeBytes bounds the facts of one charge: a revocation with its paths, and a new account.
 	maxChargeBytes = 2*maxFactHeaderBytes + 256 + (maxSignerPaths+1)*32
-	// chargingThresholdBytes is the size of revocations from which a shard needs its final backfill.
-	chargingThresholdBytes = 1 << 20
 )
-
-// NeedsAccounts reports whether the shard has so many revocations that its final backfill is due, to start charging.
-func (s *State) NeedsAccounts() bool {
-	return !s.HasFinalBackfill() && s.revocationBytes >= chargingThresholdBytes
-}
 
 func (s *State) startCharging() { s.charges = map[entry.Hash]int{} }
 

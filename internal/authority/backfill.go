@@ -181,21 +181,6 @@ func (s *State) HasSignerPath(revocation *Revocation, position uint64) bool {
 	return grant != nil && slices.Contains(revocation.SignerPaths, computeSubjectPath(grant))
 }
 
-// HasCopyBelowKey reports whether a live grant with issuer keys satisfies WasBelowKey.
-func (s *State) HasCopyBelowKey(key entry.PublicKey, timestamp int64) bool {
-	// Most revocations are signed by brokers, which need no scan.
-	isOperator := func(grant *Grant) bool { return len(grant.Issuers) < 2 }
-	if key != (entry.PublicKey{}) && !slices.ContainsFunc(s.byKey[key], isOperator) && !slices.ContainsFunc(s.byFormerKey[key], isOperator) {
-		return false
-	}
-	for position := range s.issuerKeys {
-		if grant := s.grants[position]; grant.IsLive(timestamp) && s.WasBelowKey(grant, key) {
-			return true
-		}
-	}
-	return false
-}
-
 // pruneIssuerKeys removes the issuer keys of pruned grants.
 func (s *State) pruneIssuerKeys() {
 	prunedKeys := map[entry.PublicKey]bool{}

@@ -112,22 +112,6 @@ func (s *State) CheckKeyReuse(rotation *entry.Rotate) *entry.Error {
 	return nil
 }
 
-// CheckReplacedIssuerKey refuses to give key a grant from the operator at issuerPosition if a live broker's grant has lost
-// key, which is an issuer key of a live flattened copy. A revocation of the new grant's key would end that copy.
-// This is no part of a verdict.
-func (s *State) CheckReplacedIssuerKey(key entry.PublicKey, issuerPosition uint64, timestamp int64) *entry.Error {
-	isLive := func(grant *Grant) bool { return grant.IsLive(timestamp) }
-	if !slices.ContainsFunc(s.byIssuerKey[key], isLive) || len(s.ListPath(issuerPosition)) != 2 {
-		return nil
-	}
-	for _, grant := range s.byFormerKey[key] {
-		if grant.IsFromOperator() && isLive(grant) && grant.PublicKey != key {
-			return entry.Errorf(entry.CodeInvalidKey, "key %s was replaced in grant %d, and a revocation of its next grant would end that holder's flattened copies; use a new key", key, grant.Position)
-		}
-	}
-	return nil
-}
-
 // pruneKeyHistories removes the histories of pruned grants.
 func (s *State) pruneKeyHistories() {
 	keys := map[entry.PublicKey]bool{}

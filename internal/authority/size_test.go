@@ -94,7 +94,7 @@ func TestOneBrokersRevocationsLeaveRoomForAnothers(t *testing.T) {
 		revocation := entry.RevokeKey{Signer: signer, Country: "nl"}
 		binary.BigEndian.PutUint64(revocation.PublicKey[:], position)
 		state.ApplyRevocation(&entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &revocation, Signatures: make([]entry.Signature, 1)}, position, 0)
-		if state.NeedsAccounts() {
+		if !state.HasFinalBackfill() && state.revocationBytes >= 1<<20 {
 			state.ApplyBackfill(&entry.Backfill{}, position, 0)
 		}
 	}

@@ -4,6 +4,7 @@ package keyhistory
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -19,36 +20,37 @@ type Grant struct {
 	// Keys has the first key and that of each rotation. replacedCount counts those before the last rotation by an ancestor.
 	Keys          []entry.PublicKey
 	replacedCount int
-	// assignments has the entry that set each of Keys.
-	assignments []assignment
+	// Assignments has the entry that set each of Keys.
+	Assignments []Assignment
 	// RevokedAt is the position of a revoke entry that names this grant, or 0. RevokedTimestamp is that entry's.
 	RevokedAt        uint64
 	RevokedTimestamp int64
 }
 
-type assignment struct {
-	position  uint64
-	timestamp int64
+// Assignment is the entry that gave a grant one of its keys.
+type Assignment struct {
+	Position  uint64
+	Timestamp int64
 	// replacedCount is that of the Grant after the entry.
 	replacedCount int
 }
 
-// countAssignments returns the number of keys that g got before the entry at position.
-func (g *Grant) countAssignments(position uint64) int {
-	count, _ := slices.BinarySearchFunc(g.assignments, position, func(assigned assignment, position uint64) int { return cmp.Compare(assigned.position, position) })
+// CountAssignments returns the number of keys that g got before the entry at position.
+func (g *Grant) CountAssignments(position uint64) int {
+	count, _ := slices.BinarySearchFunc(g.Assignments, position, func(assigned Assignment, position uint64) int { return cmp.Compare(assigned.Position, position) })
 	return count
 }
 
-// isHeldBy reports whether g had key before the entry at position.
-func (g *Grant) isHeldBy(key entry.PublicKey, position uint64) bool {
-	count := g.countAssignments(position)
+// IsHeldBy reports whether g had key before the entry at position.
+func (g *Grant) IsHeldBy(key entry.PublicKey, position uint64) bool {
+	count := g.CountAssignments(position)
 	return count > 0 && g.Keys[count-1] == key
 }
 
-// isControlledBy reports whether key controlled g before the entry at position.
-func (g *Grant) isControlledBy(key entry.PublicKey, position uint64) bool {
-	count := g.countAssignments(position)
-	return count > 0 && slices.Contains(g.Keys[g.assignments[count-1].replacedCount:count], key)
+// IsControlledBy reports whether key controlled g before the entry at position.
+func (g *Grant) IsControlledBy(key entry.PublicKey, position uint64) bool {
+	count := g.CountAssignments(position)
+	return count > 0 && slices.Contains(g.Keys[g.Assignments[count-1].replacedCount:count], key)
 }
 
 // History has a shard's grants by position.
@@ -60,13 +62,13 @@ func (h History) AddRecord(position uint64, timestamp int64, e *entry.Entry) {
 		timestamp, e = e.Inherit.Record.Timestamp, e.GetAuthorityEntry()
 	}
 	if created := e.GetCreatedGrant(); created != nil {
-		h[position] = &Grant{Grant: created, Parent: e.Grant, IssuedAt: timestamp, Keys: []entry.PublicKey{created.PublicKey}, assignments: []assignment{{position, timestamp, 0}}}
+		h[position] = &Grant{Grant: created, Parent: e.Grant, IssuedAt: timestamp, Keys: []entry.PublicKey{created.PublicKey}, Assignments: []Assignment{{position, timestamp, 0}}}
 	} else if e.Rotate != nil && h[e.Rotate.Grant] != nil {
 		grant := h[e.Rotate.Grant]
 		if e.Grant != e.Rotate.Grant {
 			grant.replacedCount = len(grant.Keys)
 		}
-		grant.Keys, grant.assignments = append(grant.Keys, e.Rotate.PublicKey), append(grant.assignments, assignment{position, timestamp, grant.replacedCount})
+		grant.Keys, grant.Assignments = append(grant.Keys, e.Rotate.PublicKey), append(grant.Assignments, Assignment{position, timestamp, grant.replacedCount})
 	} else if e.Revoke != nil && h[e.Revoke.Grant] != nil {
 		h[e.Revoke.Grant].RevokedAt, h[e.Revoke.Grant].RevokedTimestamp = position, timestamp
 	}
@@ -75,7 +77,7 @@ func (h History) AddRecord(position uint64, timestamp int64, e *entry.Entry) {
 // Original is a grant that an operator may have copied to another shard as its own child.
 type Original struct {
 	*Grant
-	shard entry.ShardName
+	Shard entry.ShardName
 	// IssuerKeys are the keys whose revocation ends its copies. The last key of each ancestor precedes all earlier ones.
 	IssuerKeys []entry.PublicKey
 }
@@ -112,7 +114,7 @@ func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool
 // MatchesCopy reports whether copied, which an operator issued in shard at issuedAt, is a flattened copy of o. No entry
 // links the two, so it compares their holders and expiries.
 func (o Original) MatchesCopy(shard entry.ShardName, copied *entry.Grant, issuedAt int64) bool {
-	return o.shard != shard && o.matchesCopy(copied, issuedAt)
+	return o.Shard != shard && o.matchesCopy(copied, issuedAt)
 }
 
 func (g *Grant) matchesCopy(copied *entry.Grant, issuedAt int64) bool {
@@ -139,4 +141,27 @@ func ListSourceShards(registry *verifier.Registry) (shards []entry.ShardName) {
 		}
 	}
 	return shards
+}
+
+// MatchCopies yields each live grant of state, whose history is h, that is a copy of some of originals, with those.
+func (h History) MatchCopies(state *verifier.Verifier, originals []Original) iter.Seq2[*verifier.Grant, []Original] {
+	bySubject := map[string][]Original{}
+	for _, original := range originals {
+		bySubject[original.Subject] = append(bySubject[original.Subject], original)
+	}
+	issuingShard := GetIssuingShard(state)
+	return func(yield func(*verifier.Grant, []Original) bool) {
+		for _, grant := range state.ListGrants() {
+			copied := h[grant.Position]
+			if copied == nil || !grant.IsLive(state.GetTimestamp()) {
+				continue
+			}
+			matches := slices.DeleteFunc(slices.Clone(bySubject[grant.Subject]), func(original Original) bool {
+				return !original.MatchesCopy(issuingShard, copied.Grant, copied.IssuedAt)
+			})
+			if len(matches) > 0 && !yield(&grant, matches) {
+				return
+			}
+		}
+	}
 }

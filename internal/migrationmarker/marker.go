@@ -20,6 +20,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
+// ProblemCode is the code with which a replica reports that its shard needs the migration.
+const ProblemCode = "migration_needed"
+
 // Key is the key that a marker revokes.
 var Key = entry.PublicKey(sha256.Sum256([]byte("chainlog migration of level 1")))
 
@@ -45,10 +48,15 @@ func ListSigners(state *verifier.Verifier) (signers []entry.PublicKey) {
 // IsMigrated reports whether the shard with state needs no migration, or has had it by the position of state.
 // The result is false if registry is too old to show that.
 func IsMigrated(registry *verifier.Registry, state *verifier.Verifier) bool {
+	return IsMigratedBy(registry, state.GetShardName(), ListSigners(state))
+}
+
+// IsMigratedBy is IsMigrated for a shard whose markers have signers. A state without a genesis lacks the shard's name.
+func IsMigratedBy(registry *verifier.Registry, shard entry.ShardName, signers []entry.PublicKey) bool {
 	if registry.GetFeatureLevel() < entry.FeatureLevelProvedFacts {
 		return false
 	}
-	return !registry.NeedsMigrationMarker(state.GetShardName()) || slices.ContainsFunc(ListSigners(state), registry.IsMigrationKey)
+	return !registry.NeedsMigrationMarker(shard) || slices.ContainsFunc(signers, registry.IsMigrationKey)
 }
 
 // NewError returns the refusal of a request to shard, for which IsMigrated is false.

@@ -11,6 +11,12 @@ func (s *State) GetFeatureLevel() entry.FeatureLevel {
 	return max(s.featureLevel, entry.FeatureLevelInitial)
 }
 
+// GetEnforcedLevel returns the level whose rules of admission this program's nodes apply. They implement none below
+// entry.FeatureLevelProvedFacts, and serve only the operators of a country that has a lower one.
+func (s *State) GetEnforcedLevel() entry.FeatureLevel {
+	return max(s.featureLevel, entry.FeatureLevelProvedFacts)
+}
+
 // IsUpgraded reports whether an entry after the genesis has raised the feature level from entry.FeatureLevelInitial.
 // Only then can the shards have entries that were admitted at that level.
 func (s *State) IsUpgraded() bool { return s.upgradePosition > entry.GenesisPosition }
@@ -25,8 +31,12 @@ func (s *State) RequireFeatureLevel(level entry.FeatureLevel, operation string) 
 	if s.GetFeatureLevel() >= level {
 		return nil
 	}
-	return entry.Errorf(entry.CodeUnsupportedVersion, "%s needs feature level %d, and country %s is at level %d; run 'chainlog upgrade finalize %[3]s'",
-		operation, level, s.GetCountry(), s.GetFeatureLevel())
+	command := "finalize"
+	if s.NeedsMigration() {
+		command = "migrate"
+	}
+	return entry.Errorf(entry.CodeUnsupportedVersion, "%s needs feature level %d, and country %s is at level %d; run 'chainlog upgrade %s %[3]s'",
+		operation, level, s.GetCountry(), s.GetFeatureLevel(), command)
 }
 
 func (s *State) setFeatureLevel(level entry.FeatureLevel) error {

@@ -105,7 +105,7 @@ func (q *Query) collectConsent(history History) (*consent, error) {
 		return nil, err
 	}
 	evidence := &consent{
-		pins: q.request.Pins, isPinned: len(q.request.Pins) > 0, allowsNewIssuer: q.AllowsNewIssuer, creatorGrant: max(q.inheritedCreator, entry.GenesisPosition),
+		pins: q.request.Pins, isPinned: len(q.request.Pins) > 0, creatorGrant: max(q.inheritedCreator, entry.GenesisPosition),
 	}
 	held := map[uint64]*verifier.Grant{}
 	for i := range q.held {

@@ -63,10 +63,8 @@ type consent struct {
 	// pins are those of the request, and those that the country's shard reports.
 	pins []*api.Pin
 	// isPinned reports that the request has pins. Nothing else then counts.
-	isPinned bool
-	// allowsNewIssuer lets any issuer continue a subject whose grants have ended.
-	allowsNewIssuer bool
-	creatorGrant    uint64
+	isPinned     bool
+	creatorGrant uint64
 }
 
 // findAccepted returns the candidates that the key accepts.
@@ -82,14 +80,6 @@ func (c *consent) findAccepted() map[*candidate]bool {
 			isAccepted[current] = isAccepted[current] && (current.firstUse != 0 || !hasReplacedSubject(current.issued.fields, used)) || isIssuerOfAll(current.assigned, used)
 		} else if !current.allowsEntries() {
 			isAccepted[current] = isAccepted[current] || c.candidates[0].issuers.containsSigner(current.issued)
-		}
-	}
-	isUsable := func(current *candidate) bool {
-		return current.isLive && current.allowsEntries() && slices.ContainsFunc(used, func(other *candidate) bool { return other.issuers.containsSigner(current.issued) })
-	}
-	if c.allowsNewIssuer && len(used) > 0 && !slices.ContainsFunc(c.candidates, isUsable) {
-		for _, current := range c.candidates {
-			isAccepted[current] = isAccepted[current] || current.issued.subject == used[len(used)-1].issued.subject
 		}
 	}
 	return isAccepted
@@ -170,15 +160,10 @@ func (c *consent) acceptUnambiguous(used []*candidate, isAccepted map[*candidate
 		// A port lacks the grants that were pruned before its split, so an inherited one may not be the key's first.
 		return isAccepted[first] || current.issued.subject == first.issued.subject && (!first.isInherited || c.isAssignedByOperator(current))
 	}
-	// Writers below feature level 2 expect that a key which has never signed starts from its first live grant.
-	firstLiveIndex := -1
-	if c.allowsNewIssuer && len(used) == 0 {
-		firstLiveIndex = slices.IndexFunc(initial, func(other *candidate) bool { return other.isLive })
-	}
 	// A stranger can add any number of equal candidates.
 	hasRival := map[[2]assignment]bool{}
 	for _, current := range initial {
-		if !isAcceptable(initial[0], current) && (firstLiveIndex < 0 || !isAcceptable(initial[firstLiveIndex], current)) {
+		if !isAcceptable(initial[0], current) {
 			continue
 		}
 		origin := [2]assignment{current.assigned.getOrigin(), current.issued.getOrigin()}

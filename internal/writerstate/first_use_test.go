@@ -10,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 )
 
-func TestUnusedKeyTakesItsIssuersIssuerAfterARevocationOnlyAtFeatureLevel1(t *testing.T) {
+func TestUnusedKeyTakesNoOtherSubjectAfterARevocation(t *testing.T) {
 	for _, issuerName := range []string{"operator", "stranger"} {
 		log, key := logtest.NewLog(t), logtest.NewSigner("scanner")
 		addBroker := func(subject string) *logtest.Writer {
@@ -22,13 +22,9 @@ func TestUnusedKeyTakesItsIssuersIssuerAfterARevocationOnlyAtFeatureLevel1(t *te
 		broker := addBroker("broker")
 		broker.Revoke(issueGrant(broker, "gate"))
 		issueGrant(map[string]*logtest.Writer{"operator": log.Admin, "stranger": addBroker("stranger")}[issuerName], "customs lane")
-		for _, isLevel1 := range []bool{false, true} {
-			query := testutil.Must(writerstate.NewQuery(log.CopyVerifier(), key.GetPublicKey(), &api.GetWriterStateRequest{}))
-			query.AllowsNewIssuer = isLevel1
-			grants := testutil.Must(query.BuildResponse(writerstate.History{Store: &logStore{log: log}, Index: &writerstate.Index{}})).Grants
-			if expected := isLevel1 && issuerName == "operator"; (len(grants) == 1) != expected {
-				t.Errorf("with the %s's grant and isLevel1 %t, the key accepts %d grants", issuerName, isLevel1, len(grants))
-			}
+		query := testutil.Must(writerstate.NewQuery(log.CopyVerifier(), key.GetPublicKey(), &api.GetWriterStateRequest{}))
+		if grants := testutil.Must(query.BuildResponse(writerstate.History{Store: &logStore{log: log}, Index: &writerstate.Index{}})).Grants; len(grants) != 0 {
+			t.Errorf("with the %s's grant, the key accepts %d grants", issuerName, len(grants))
 		}
 	}
 }

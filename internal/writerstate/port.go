@@ -51,7 +51,7 @@ func (c *consent) applyCountryPins(isAccepted map[*candidate]bool, fetchPins fun
 // from the root keys, from the key itself, from an issuer of a live grant that the key has used in the port, and
 // without includesCreator, from the creator.
 func (c *consent) listProvisional(isAccepted map[*candidate]bool, includesCreator bool) []*candidate {
-	if c.isPinned || c.allowsNewIssuer {
+	if c.isPinned {
 		return nil
 	}
 	used := c.listUsed()
@@ -120,7 +120,7 @@ func (c *consent) listWildcardPins() []*api.Pin {
 // which only countryPins accept. If they allow a common entry, either may have replaced the other, because the two
 // logs have no common order. It removes the unused candidates of both from isAccepted, except renewals of a live used one.
 func (c *consent) rejectUnorderedSubjects(isAccepted map[*candidate]bool, imported []*candidate, countryPins []*api.Pin) {
-	if c.isPinned || c.allowsNewIssuer {
+	if c.isPinned {
 		return
 	}
 	used, hasLiveGrant, isUnordered := c.listUsed(), map[string]bool{}, map[string]bool{}

@@ -26,9 +26,6 @@ const (
 
 // Query is a request with copies of the grants that its answer needs, so that no I/O holds the state.
 type Query struct {
-	// AllowsNewIssuer lets a key without pins change issuers without consent, which writers below feature level 2 expect.
-	AllowsNewIssuer bool
-
 	request  *api.GetWriterStateRequest
 	key      entry.PublicKey
 	shardID  entry.Hash
@@ -37,8 +34,6 @@ type Query struct {
 	timestamp int64
 	// held has the key's unpruned grants, in the order of their assignment.
 	held []verifier.Grant
-	// suspensions has the reason for each of held that the key cannot use although it is live, by position.
-	suspensions map[uint64]*entry.Error
 	// ancestors has their issuers and the root keys, by position.
 	ancestors map[uint64]verifier.Grant
 	// targetIssuers has the issuers of each target that exists.
@@ -111,20 +106,6 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 	return q, nil
 }
 
-// SuspendGrants makes a Writer select none of the grants that checkGrant refuses. A request for unaccepted grants
-// or for targets still gets them, because they are live and can be revoked.
-func (q *Query) SuspendGrants(checkGrant func(position uint64) *entry.Error) {
-	if q.request.IncludeUnaccepted || len(q.request.Targets) > 0 {
-		return
-	}
-	q.suspensions = map[uint64]*entry.Error{}
-	for i := range q.held {
-		if err := checkGrant(q.held[i].Position); err != nil {
-			q.suspensions[q.held[i].Position] = err
-		}
-	}
-}
-
 // HasExpiryBy reports whether a grant that may be in the response expires between the log's time and timestamp.
 func (q *Query) HasExpiryBy(timestamp int64) bool {
 	expires := func(grant entry.GrantState) bool { return grant.IsLive(q.timestamp) && grant.IsExpired(timestamp) }
@@ -146,7 +127,7 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 	pageBytes := 0
 	for i := range q.held {
 		grant := &q.held[i]
-		if err := cmp.Or(grant.CheckLive(q.timestamp), q.suspensions[grant.Position]); err != nil {
+		if err := grant.CheckLive(q.timestamp); err != nil {
 			if isAccepted[i] {
 				response.EndedGrant, response.RevokedAt = transport.EncodeError(err), grant.RevokedAt
 			}

@@ -121,7 +121,7 @@ func TestSecondClusterOnlyReadsTheStore(t *testing.T) {
 	requireReadOnlyStore(t, second, store, expected)
 }
 
-// upgradeAfterBackup returns a finalized cluster that owns store, and its backup of feature level 1.
+// upgradeAfterBackup returns a migrated cluster that owns store, and its backup of feature level 1.
 func upgradeAfterBackup(t *testing.T) (cluster *harness.Cluster, store, backup string) {
 	t.Helper()
 	store, backup = t.TempDir(), t.TempDir()
@@ -131,7 +131,7 @@ func upgradeAfterBackup(t *testing.T) (cluster *harness.Cluster, store, backup s
 	appendSegment(t, cluster)
 	waitUntilEvicted(t, cluster.Nodes...)
 	cluster.MustRun("", "backup", "nl/*", backup)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "upgrade", "migrate", "nl")
 	harness.WaitUntil(t, "the store records the new feature level", func() bool {
 		cluster.Run("", "compact", shard)
 		return len(testutil.Must(filepath.Glob(filepath.Join(store, "nl", "owners", "registry", "0*2")))) > 0
@@ -143,7 +143,7 @@ func TestRehearsedUpgradeOfAnOldBackupOnlyReadsTheStore(t *testing.T) {
 	t.Parallel()
 	cluster, store, backup := upgradeAfterBackup(t)
 	recoverFromBackup(t, cluster, backup)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "upgrade", "migrate", "nl")
 	requireReadOnlyStore(t, cluster, store, listStoreFiles(t, store))
 }
 
@@ -162,7 +162,7 @@ func TestRehearsedUpgradeOnlyReadsTheStoreThoughItsRecoveryReadNoOwner(t *testin
 	testutil.RequireNoError(t, os.WriteFile(recordPath, record, 0o600))
 	setStoreURL(t, cluster, strings.TrimSuffix(getStoreURL(cluster), readOnlyParameter))
 	cluster.MustStart(cluster.Nodes...)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "upgrade", "migrate", "nl")
 	requireReadOnlyStore(t, cluster, store, expected)
 }
 
@@ -179,7 +179,7 @@ func setStoreURL(t *testing.T, cluster *harness.Cluster, storeURL string) {
 	}
 }
 
-func TestRecoveryWithoutAnEpochNeedsAReadOnlyStore(t *testing.T) {
+func TestRecoveryAtFeatureLevel1OnlyReadsTheStoreUntilItsTakeOver(t *testing.T) {
 	t.Parallel()
 	store, backup := t.TempDir(), t.TempDir()
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + store, FeatureLevel: entry.FeatureLevelInitial})
@@ -190,19 +190,10 @@ func TestRecoveryWithoutAnEpochNeedsAReadOnlyStore(t *testing.T) {
 	expected := listStoreFiles(t, store)
 	cluster.MustRun("", "restore", "nl/*", backup, "--config", getConfigPath(cluster.Nodes[0]))
 	cluster.MustStart(cluster.Nodes...)
-	waitForRecoverRefusal(t, cluster, backup, "nodes nl-1,nl-2,nl-3 would change the object store")
-
-	setStoreURL(t, cluster, getStoreURL(cluster)+readOnlyParameter)
-	cluster.MustStart(cluster.Nodes...)
 	recoverCountry(t, cluster, backup)
-	cluster.MustRun("", "erase", shard, "--key", "erased")
-	cluster.Run("", "compact", shard).RequireExitCode(t, 3)
-	if actual := listStoreFiles(t, store); !slices.Equal(actual, expected) {
-		t.Fatalf("the store has the files %q, expected %q", actual, expected)
-	}
-
-	setStoreURL(t, cluster, strings.TrimSuffix(getStoreURL(cluster), readOnlyParameter))
-	cluster.MustStart(cluster.Nodes...)
+	cluster.MustRun("", "upgrade", "migrate", "nl")
+	requireReadOnlyStore(t, cluster, store, expected)
+	cluster.MustRun("", "store", "take-over", "nl/*")
 	cluster.MustRun("", "compact", shard)
 }
 

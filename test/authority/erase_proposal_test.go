@@ -11,6 +11,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
 
 func TestSubmitRefusesATombstoneForAKeyThatWasHeldSinceItsPreparation(t *testing.T) {
@@ -79,7 +80,7 @@ func TestSubmitCoversTheHoldsInEveryNamedShard(t *testing.T) {
 }
 
 func TestSubmitReportsAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T) {
-	f := startInitialLevelFixture(t)
+	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: entry.FeatureLevelInitial})
 	f.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/rtm")
 	proposal := testutil.Must(client.LoadProposal(f.signAsRoot("erase", "nl/rtm", "--key", "box")))
 	_, err := f.Client.SubmitCheckedProposal(t.Context(), proposal, nil, func() []client.Result {
@@ -93,7 +94,7 @@ func TestSubmitReportsAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T) {
 }
 
 func TestTombstoneIsRefusedForAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T) {
-	f := startInitialLevelFixture(t)
+	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: entry.FeatureLevelInitial})
 	f.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/rtm")
 	proposal := testutil.Must(client.LoadProposal(f.signAsRoot("erase", "nl/rtm", "--key", "box")))
 	var failure error
@@ -111,7 +112,7 @@ func TestTombstoneIsRefusedForAConcurrentHoldAtTheFirstFeatureLevel(t *testing.T
 
 func TestSubmitReportsAConcurrentPackingAtTheFirstFeatureLevel(t *testing.T) {
 	const packing = `{"key":%q,"type":"loading","payload":{"type":"AggregationEvent","action":"ADD","eventTime":"2026-01-01T00:00:00Z","parentID":"tote","childEPCs":["box"]}}` + "\n"
-	f := startInitialLevelFixture(t)
+	f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: entry.FeatureLevelInitial})
 	f.MustRun(`{"key":"box","type":"gate_in"}`+"\n"+`{"key":"tote","type":"customs_hold.vet"}`, "append", "nl/rtm")
 	proposal := testutil.Must(client.LoadProposal(f.signAsRoot("erase", "nl/rtm", "--key", "box")))
 	_, err := f.Client.SubmitCheckedProposal(t.Context(), proposal, nil, func() []client.Result {

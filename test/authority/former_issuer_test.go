@@ -25,18 +25,18 @@ func TestFormerIssuerCannotChangeTheSubject(t *testing.T) {
 		f.issueGrant("admin", "nl", issuer, "append,grant")
 		f.useAndPruneGrant(issuer, "scanner")
 	}
+	f.Migrate()
 	f.issueGrant("former", "nl", "scanner", "append", "--subject", "forged")
 	f.requireGrantUsed("scanner", f.issueGrant("present", "nl", "scanner", "append"))
 }
 
 func TestStrangerCannotRestoreAnEarlierSubject(t *testing.T) {
-	f := startInitialLevelFixture(t)
+	f := startFixture(t)
 	f.issueGrant("admin", "nl", "stranger", "append,grant")
 	f.useAndPruneGrant("admin", "company-a")
 	f.useAndPruneGrant("admin", "company-b")
 	f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "company-a")
 	f.requireRefusal("company-a", "scanner", "append", "nl")
-	f.useAndPruneGrant("stranger", "company-b")
 	f.useAndPruneGrant("admin", "company-b")
 }
 
@@ -101,6 +101,7 @@ func TestBrokersChangeOfSubjectExcludesAStrangersGrant(t *testing.T) {
 	}
 	f.useAndPruneGrant("former", "gate-1")
 	f.useAndPruneGrant("present", "gate-1")
+	f.Migrate()
 	f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "gate-1")
 	renamed := f.issueGrant("present", "nl", "scanner", "append", "--subject", "gate-2")
 	f.requireRefusal(fmt.Sprintf("grant %d (subject", renamed), "scanner", "append", "nl")

@@ -291,6 +291,7 @@ func TestIssuerThatContinuesASubjectCannotChangeIt(t *testing.T) {
 		f.requireGrantUsed("scanner", position)
 		f.MustRun("", "revoke", "nl", "--grant", fmt.Sprint(position))
 	}
+	f.Migrate()
 	forged := f.issueGrant("stranger", "nl", "scanner", "append", "--subject", "forged")
 	f.requireRefusal("forged", "scanner", "append", "nl")
 	f.MustRun("", "checkpoint", "nl")

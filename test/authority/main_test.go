@@ -30,9 +30,11 @@ func startFixture(t *testing.T) *fixture {
 	return startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}})
 }
 
-// startInitialLevelFixture is startFixture for a country whose upgrade is not finalized.
+// startInitialLevelFixture is startFixture for a country of the latest release at feature level 1. The test must call Migrate.
 func startInitialLevelFixture(t *testing.T) *fixture {
-	return startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: entry.FeatureLevelInitial})
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	return &fixture{harness.StartReleasedCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: entry.FeatureLevelInitial}), t}
 }
 
 func startFixtureWith(t *testing.T, options devcluster.Options) *fixture {

@@ -6,22 +6,23 @@ import (
 	"testing"
 )
 
-func TestRevokeAndRotateNameAGrantThatWasRotatedAway(t *testing.T) {
-	f := startInitialLevelFixture(t)
+func TestRevokeAndRotateNameAGrantThatItsIssuerRotatedAway(t *testing.T) {
+	f := startFixture(t)
 	position := f.issueGrant("admin", "nl/*", "stolen", "append")
-	f.runAs("stolen", "rotate", "nl/rtm", "--new-public-key", f.getKey("intermediate")).RequireExitCode(t, 0)
-	f.runAs("intermediate", "rotate", "nl/rtm", "--new-public-key", f.getKey("thief")).RequireExitCode(t, 0)
+	for _, name := range []string{"intermediate", "thief"} {
+		f.MustRun("", "rotate", "nl/rtm", "--grant", fmt.Sprint(position), "--new-public-key", f.getKey(name))
+	}
 	f.MustRun("", "checkpoint", "nl/rtm")
 
 	named := fmt.Sprintf("grant %d, rotated to key %s", position, f.getKey("thief"))
-	f.requireRefusal(named, "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"), "--prepare", filepath.Join(t.TempDir(), "proposal.json"))
+	f.requireRefusal(named, "admin", "rotate", "nl/*", "--public-key", f.getKey("stolen"), "--new-public-key", f.getKey("replacement"), "--prepare", filepath.Join(t.TempDir(), "proposal.json"))
 	f.requireRefusal(named, "admin", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 	f.runAs("stolen", "append", "nl").RequireExitCode(t, exitRefused)
 	f.requireRefusal(named, "admin", "revoke", "nl/*", "--public-key", f.getKey("intermediate"))
 	f.requireRefusal(named, "stolen", "rotate", "nl/*", "--new-public-key", f.getKey("replacement"))
 
 	f.MustRun("", "revoke", "nl/rtm", "--grant", fmt.Sprint(position))
-	f.issueGrant("admin", "nl", "stolen", "append")
+	f.issueGrant("admin", "nl", "stolen", "append", "--reinstate")
 	f.MustRun("", "revoke", "nl/*", "--public-key", f.getKey("stolen"))
 }
 
@@ -61,7 +62,10 @@ func TestRotateNamesAShardThatASuccessorCreated(t *testing.T) {
 	for _, shard := range []string{"nl", "nl/rtm", "nl/_registry"} {
 		f.runAs("thief", "rotate", shard, "--new-public-key", f.getKey("admin")).RequireExitCode(t, 0)
 	}
-	f.MustRun("", "upgrade", "finalize", "nl")
+	for _, pattern := range []string{"nl/*", "nl/_registry"} {
+		f.runAsRoot("grant", pattern, "--public-key", f.getKey("migrator"), "--subject", "migrator", "--allow", allPermissions)
+	}
+	f.Migrate("--key-file", f.getKeyPath("migrator"))
 	arguments := []string{"rotate", "nl/*", "--public-key", f.getKey("admin"), "--new-public-key", f.getKey("replacement")}
 	f.requireRefusal("[nl/ams] were created under", "admin", append(arguments, "--prepare", filepath.Join(t.TempDir(), "proposal.json"))...)
 

@@ -73,7 +73,11 @@ func TestTwoErasuresPutNoKeyUnderAHoldThatIsOpenedBetweenTheirChecks(t *testing.
 // It returns the result of the erasure that is sent last.
 func submitErasuresBeforeAHold(t *testing.T, level entry.FeatureLevel) (client.Result, error) {
 	t.Helper()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{FeatureLevel: level}), t.Context()
+	startCluster := harness.StartCluster
+	if level < entry.FeatureLevelProvedFacts {
+		startCluster = harness.StartReleasedCluster
+	}
+	cluster, ctx := startCluster(t, devcluster.Options{FeatureLevel: level}), t.Context()
 	planErasure := planUnpackingErasures(t, cluster)
 	first, last := signProposal(t, cluster, planErasure(0).Tombstones), signProposal(t, cluster, planErasure(1).Tombstones)
 	results, err := cluster.Client.SubmitCheckedProposal(ctx, last, nil, func() []client.Result {
@@ -200,7 +204,7 @@ func TestErasureOfASpellingThatAConcurrentOneOfAnotherWouldMakeHarmfulIsRefused(
 
 func TestHoldThatTwoErasuresRemoveIsReportedBeforeFeatureLevel4(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelPrunedCreator}), t.Context()
+	cluster, ctx := harness.StartReleasedCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelPrunedCreator}), t.Context()
 	cluster.MustRun("", "shard", "create", "nl/rtm")
 	testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
 	for index, action := range []string{"ADD", "OBSERVE"} {

@@ -253,7 +253,7 @@ func TestNoTwoAcceptedErasuresChangeAHoldTogether(t *testing.T) {
 	t.Parallel()
 	const seed, scenarioCount = 1, 60
 	options := devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelPrunedCreator, NodeCount: 1, ReplicaCount: 1}
-	cluster, ctx, shards := harness.StartCluster(t, options), t.Context(), []entry.ShardName{countryShard, portShard}
+	cluster, ctx, shards := harness.StartReleasedCluster(t, options), t.Context(), []entry.ShardName{countryShard, portShard}
 	scenarios, pairCount := make([]*holdScenario, scenarioCount), 0
 	for index := range scenarios {
 		scenarios[index] = newHoldScenario(t, seed, index)

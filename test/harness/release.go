@@ -100,3 +100,14 @@ func (c *Cluster) UpgradeProcesses() {
 		testutil.RequireNoError(c.t, c.WaitUntilHealthy(NewContext(c.t)))
 	}
 }
+
+// UpgradeStoppedCountry stops all running nodes, and then starts them with the binary of this commit. It migrates nothing.
+func (c *Cluster) UpgradeStoppedCountry() {
+	c.t.Helper()
+	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(process *devcluster.Process) bool { return process.GetPID() == 0 })
+	for _, process := range running {
+		process.Stop()
+	}
+	c.SetExecutable(GetExecutable(c.t))
+	c.MustStart(running...)
+}

@@ -13,6 +13,9 @@ func TestMigrationNeedsEveryShardAndContinuesAfterAnOutage(t *testing.T) {
 	f.flattenScanners("nl/rtm", "nl", "first")
 	f.MustRun("", "upgrade", "finalize", "nl")
 	f.SetExecutable(harness.GetExecutable(t))
+	if result := f.Run("", "upgrade", "finalize", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "upgrade migrate nl") {
+		t.Fatalf("expected a refusal that names the migration: %s", result)
+	}
 	f.issueGrant("admin", "nl/*", "reader", "append,read,grant")
 	if result := f.runAs("reader", "upgrade", "migrate", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "no live grant from the root keys") {
 		t.Fatalf("expected a refusal that names the missing grant: %s", result)

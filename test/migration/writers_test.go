@@ -48,11 +48,12 @@ func TestEveryEventOfLevel1PrecedesTheEmptyEntriesOfTheMigration(t *testing.T) {
 
 	eventCount, emptyCount := int64(0), 0
 	for _, record := range f.ReadLog("nl/rtm") {
-		if record.Kind == "events" && len(record.Events) == 0 {
+		switch {
+		case record.Kind == "events" && len(record.Events) == 0:
 			emptyCount++
-		} else if record.Grant == grant && emptyCount >= len(endpoints) {
+		case record.Grant == grant && emptyCount >= len(endpoints):
 			t.Fatalf("the event at position %d follows an empty entry through each replica", record.Position)
-		} else if record.Grant == grant {
+		case record.Grant == grant:
 			eventCount++
 		}
 	}

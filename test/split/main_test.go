@@ -29,10 +29,14 @@ type fixture struct {
 	t *testing.T
 }
 
+// startFixture uses the latest release if options has a feature level. The test must then upgrade the cluster.
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	options.Shards = []entry.ShardName{country}
+	if options.FeatureLevel != 0 {
+		return &fixture{harness.StartReleasedCluster(t, options), t}
+	}
 	return &fixture{harness.StartCluster(t, options), t}
 }
 
@@ -76,6 +80,22 @@ func (f *fixture) planPort(nodes ...*devcluster.Process) (entry.CreateShard, ent
 		creation.Nodes = append(creation.Nodes, node.Number)
 	}
 	return creation, testutil.Must(f.Client.PlanSplit(ctx, port, portID))
+}
+
+// planPortWithRefusedSplit is planPort for a split with a used sequence number, as a command below feature level 3 could plan it.
+func (f *fixture) planPortWithRefusedSplit() (entry.CreateShard, entry.PlanSplit) {
+	creation, plan := f.planPort(f.Nodes...)
+	ctx := harness.NewContext(f.t)
+	state, split := testutil.Must(f.Client.GetConfirmedVerifier(ctx, country)), testutil.Must(entry.Decode(plan.Entry))
+	stream, _ := state.GetStream(split.Grant, 0)
+	split.Sequence, split.Signatures = stream.LastSequence+1, nil
+	conflicting := split.DeriveFallback()
+	for _, signed := range []*entry.Entry{split, &conflicting} {
+		signed.Sign(state.GetShardID(), f.Client.GetSigner())
+	}
+	testutil.RequireNoError(f.t, f.Client.Submit(ctx, country, conflicting.Encode())[0].Err)
+	plan.Entry = split.Encode()
+	return creation, plan
 }
 
 func (f *fixture) configureRegistry(changes ...entry.Change) {

@@ -43,46 +43,35 @@ func TestPortOpensAfterTheCreatorsGrantIsPruned(t *testing.T) {
 	f.MustRun("", append(keyFlags, "prove", "NLAMS", "--key", "box", "--output", f.getKeyPath("history"))...)
 }
 
-func TestPortOpensAtFeatureLevel2OnlyWhileTheCreatorsGrantIsLive(t *testing.T) {
-	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
-	operator, keyFlags := f.addOperator()
-	writer := f.openWriter(f.addKey(operator, "scanner", 0))
-	f.MustRun("", append(keyFlags, "shard", "create", "NLRTM")...)
-	f.revokeCreator()
-	for range 2 { // The second attempt follows the pruning.
-		if result := f.Run("", append(keyFlags, "shard", "create", "NLAMS")...); result.ExitCode == 0 || !strings.Contains(result.Stderr, "upgrade finalize") {
-			t.Fatalf("expected a refusal that names upgrade finalize: %s", result)
-		}
-		testutil.Must(operator.CreateCheckpoint(harness.NewContext(t), country))
-	}
-	f.requireSavedIn(country, writer)
-}
-
-func TestPendingPortWithAPrunedCreatorOpensAtUpgradeFinalize(t *testing.T) {
+func TestPendingPortWithAPrunedCreatorOpensAfterTheUpgrade(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
 	operator, keyFlags := f.addOperator()
 	writer := f.openWriter(f.addKey(operator, "scanner", 0))
 	creation, _ := f.planPort(f.Nodes...)
 	plan := testutil.Must(operator.PlanSplit(harness.NewContext(t), port, entry.ComputeShardID(creation.Genesis)))
+	// Level 2 admits only a split with a sequence number.
+	split := testutil.Must(entry.Decode(plan.Entry))
+	stream, _ := testutil.Must(operator.GetConfirmedVerifier(harness.NewContext(t), country)).GetStream(split.Grant, 0)
+	split.Sequence, split.Signatures = stream.LastSequence+1, nil
+	split.Sign(testutil.Must(operator.GetShardID(harness.NewContext(t), country)), operator.GetSigner())
+	plan.Entry = split.Encode()
 	f.revokeCreator()
 	testutil.Must(operator.CreateCheckpoint(harness.NewContext(t), country))
 	f.configureRegistry(creation, plan)
 	harness.WaitUntil(t, "status names the feature level of the import", func() bool {
 		return strings.Contains(f.Run("", append(keyFlags, "status")...).Stdout, "inherit needs feature level 3")
 	})
-	f.MustRun("", append(keyFlags, "upgrade", "finalize", "nl")...)
+	f.UpgradeStoppedCountry()
+	f.MustRun("", append(keyFlags, "upgrade", "migrate", "nl")...)
 	f.requireSavedIn(port, writer)
 }
 
 func TestUpgradeFinalizeWaitsForTheBackfillOfAPendingPort(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
-	creation, plan := f.planPort(f.Nodes...)
-	conflicting := testutil.Must(entry.Decode(plan.Entry)).DeriveFallback()
-	conflicting.Sign(testutil.Must(f.Client.GetShardID(harness.NewContext(t), country)), f.Client.GetSigner())
-	testutil.RequireNoError(t, f.Client.Submit(harness.NewContext(t), country, conflicting.Encode())[0].Err)
-	f.configureRegistry(creation, plan)
+	f.configureRegistry(f.planPortWithRefusedSplit())
 	harness.WaitUntil(t, "status reports the refused split", func() bool { return strings.Contains(f.Run("", "status").Stdout, "import_failed") })
 
+	f.UpgradeStoppedCountry()
 	if result := f.Run("", "upgrade", "finalize", "nl", "--timeout", "5s"); result.ExitCode == 0 {
 		t.Fatalf("upgrade finalize succeeded while the port lacks its final backfill: %s", result)
 	}

@@ -24,7 +24,7 @@ func TestRevocationFollowsInheritedRotationsFromBeforeTheUpgrade(t *testing.T) {
 	f := startFixture(t, singleNodeAtInitialLevel)
 	stolen := f.rotateOwnKey(f.addKey(f.Client, "scanner", 0), country)
 	intermediate := f.rotateOwnKey(stolen, country)
-	f.MustRun("", "upgrade", "finalize", "nl")
+	f.Migrate()
 	f.MustRun("", "shard", "create", "NLAMS")
 	thief := f.rotateOwnKey(intermediate, port)
 	original := testutil.Must(f.Client.ListGrants(harness.NewContext(t), country, intermediate.GetSigner().GetPublicKey()))[0]

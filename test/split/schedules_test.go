@@ -86,13 +86,8 @@ func TestNodesOpenAPortWhoseCommandEndedAfterItsRegistryEntry(t *testing.T) {
 }
 
 func TestPendingPortsWritersUseTheCountryUntilARefusedSplitIsRepeated(t *testing.T) {
-	// Only this level plans a split with a sequence number.
-	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelRecordedFacts})
-	creation, plan := f.planPort(f.Nodes...)
-	conflicting := testutil.Must(entry.Decode(plan.Entry)).DeriveFallback()
-	conflicting.Sign(testutil.Must(f.Client.GetShardID(harness.NewContext(t), country)), f.Client.GetSigner())
-	testutil.RequireNoError(t, f.Client.Submit(harness.NewContext(t), country, conflicting.Encode())[0].Err)
-	f.configureRegistry(creation, plan)
+	f := startFixture(t, singleNode)
+	f.configureRegistry(f.planPortWithRefusedSplit())
 	harness.WaitUntil(t, "status reports the refused split", func() bool { return strings.Contains(f.Run("", "status").Stdout, "import_failed") })
 
 	writer, outboxDirectory := f.openWriter(f.Client), t.TempDir()
@@ -261,14 +256,15 @@ func TestPortOfAnEarlierReleaseGetsTheSplitAlone(t *testing.T) {
 	}
 }
 
-func TestPortOpensOnlyAfterUpgradeFinalize(t *testing.T) {
+func TestPortOpensOnlyAfterUpgradeMigrate(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
 	writer := f.openWriter(f.addKey(f.Client, "scanner", 0))
-	if result := f.Run("", "shard", "create", "NLAMS"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "upgrade finalize") {
-		t.Fatalf("expected a refusal that names upgrade finalize: %s", result)
+	f.Executable = harness.GetExecutable(t)
+	if result := f.Run("", "shard", "create", "NLAMS"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "upgrade migrate") {
+		t.Fatalf("expected a refusal that names upgrade migrate: %s", result)
 	}
 	f.requireSavedIn(country, writer)
-	f.MustRun("", "upgrade", "finalize", "nl")
+	f.Migrate()
 	f.MustRun("", "shard", "create", "NLAMS")
 	f.requireSavedIn(port, writer)
 }

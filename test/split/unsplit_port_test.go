@@ -36,7 +36,7 @@ func TestWritersConditionCoversAPortThatOpenedWithoutASplit(t *testing.T) {
 		_, err := writer.AppendIf(harness.NewContext(t), 0, newEvent("drum"))
 		testutil.RequireCode(t, err, entry.CodeConditionFailed)
 		f.requireSavedIn(port, writer)
-		f.MustRun("", "upgrade", "finalize", "nl")
+		f.Migrate()
 	}
 }
 

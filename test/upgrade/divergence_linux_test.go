@@ -23,7 +23,7 @@ func TestDivergedReplicaThatCannotSyncIsQuarantined(t *testing.T) {
 	if disk == "" {
 		return
 	}
-	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
+	r := extractArchive(t, "testdata/"+level2Release+"-diverged.zip")
 	// Only the replica is on the small disk, so that no other file's deletion lets it sync.
 	storage := filepath.Join(r.GetNode("nl-1").DataDirectory, "storage")
 	replica := filepath.Join(storage, "shards", "nl.rtm")

@@ -18,7 +18,7 @@ import (
 
 func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testing.T) {
 	t.Parallel()
-	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
+	r := extractArchive(t, "testdata/"+level2Release+"-diverged.zip")
 	r.MustStart(r.Nodes...)
 	listQuarantine := func(name string) []string {
 		return testutil.Must(filepath.Glob(filepath.Join(r.GetNode(name).DataDirectory, "storage", "quarantine", "*")))
@@ -35,6 +35,7 @@ func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testi
 		}
 		testutil.RequireNoError(t, os.RemoveAll(path))
 	}
+	r.migrate()
 	r.MustRun("", "status", "--wait")
 	r.requireReceiptsOnEveryNode(1 << 32)
 	for _, name := range []string{"nl-2", "nl-3"} {
@@ -49,7 +50,7 @@ func TestVoterThatAnEarlierReleaseForkedQuarantinesItsRecordsAndRejoins(t *testi
 
 func TestQuarantineThatWasInterruptedAfterTheRemovalOfTheRaftLogIsRepeated(t *testing.T) {
 	t.Parallel()
-	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
+	r := extractArchive(t, "testdata/"+level2Release+"-diverged.zip")
 	diverged := r.GetNode("nl-1")
 	quarantine := filepath.Join(diverged.DataDirectory, "storage", "quarantine")
 	// The link prevents the directory's creation, which ends the process between the two steps.
@@ -63,13 +64,14 @@ func TestQuarantineThatWasInterruptedAfterTheRemovalOfTheRaftLogIsRepeated(t *te
 		t.Error("the quarantine lacks the replica's last event")
 	}
 	testutil.RequireNoError(t, os.RemoveAll(quarantine))
+	r.migrate()
 	r.MustRun("", "status", "--wait")
 	r.requireReceiptsOnEveryNode(1 << 32)
 }
 
 // startDivergedWithFullDisk starts a country whose node nl-1 has diverged, and is below its reserve.
 func startDivergedWithFullDisk(t *testing.T) release {
-	r := extractArchive(t, "testdata/"+latestRelease+"-diverged.zip")
+	r := extractArchive(t, "testdata/"+level2Release+"-diverged.zip")
 	configPath := r.getNodePath(r.GetNode("nl-1"), "node.json")
 	config := testutil.Must(node.LoadConfig(configPath))
 	config.ReserveBytes = math.MaxInt64

@@ -34,7 +34,7 @@ func (r release) listStoredFormats() []storedFormat {
 	return []storedFormat{
 		{"write-ahead log", serve, filepath.Join(node.DataDirectory, "storage"), "has format version 5", []string{level3Release}},
 		{"shard storage", serve, filepath.Join(node.DataDirectory, "wal"), "format version 5", nil},
-		{"registry", serve, "", "zz.registry-copy/state has format version 5", []string{firstRelease, previousRelease, latestRelease}},
+		{"registry", serve, "", "zz.registry-copy/state has format version 5", []string{firstRelease, previousRelease, level2Release}},
 		{"updated backup", []string{"fsck", "--backup", r.getPath("backup")}, "", versionCode, nil},
 		{"new backup", []string{"fsck", "--backup", r.getPath("new-backup")}, "", versionCode, nil},
 		{"export", withConfig("audit", "--export", r.getPath("export")), "", versionCode, nil},
@@ -70,10 +70,11 @@ func checkReleaseRefusesNewFormats(t *testing.T, commit string) {
 	executable := harness.BuildRelease(t, commit)
 	archiveCommit := commit
 	if commit == level3Release {
-		archiveCommit = latestRelease
+		archiveCommit = level2Release
 	}
 	r := extractArchive(t, "testdata/"+archiveCommit+".zip")
 	r.MustStart(r.Nodes...)
+	r.MustRun("", "upgrade", "migrate", "nl")
 	r.MustRun("", "status", "--wait")
 	r.MustRun("", "upgrade", "finalize", "nl")
 	r.MustRun("", "append", "nl/rtm", "--outbox-directory", r.getPath("outbox"))
@@ -104,6 +105,6 @@ func TestLevel3ReleaseRefusesNewFormats(t *testing.T) {
 	checkReleaseRefusesNewFormats(t, level3Release)
 }
 
-func TestLatestReleaseRefusesNewFormats(t *testing.T) {
-	checkReleaseRefusesNewFormats(t, latestRelease)
+func TestLevel2ReleaseRefusesNewFormats(t *testing.T) {
+	checkReleaseRefusesNewFormats(t, level2Release)
 }

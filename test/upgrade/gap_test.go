@@ -13,7 +13,8 @@ import (
 func TestNodeOfAnEarlierReleaseAcceptsAGapOnlyAfterItsUpgrade(t *testing.T) {
 	t.Parallel()
 	const marker = "logged-payload"
-	cluster := startPreviousCluster(t, harness.BuildRelease(t, latestRelease), latestRelease)
+	cluster := startPreviousCluster(t, harness.BuildRelease(t, level2Release), level2Release)
+	cluster.Executable = harness.GetExecutable(t)
 	cluster.MustRun(`{"key":"first","type":"gate_in"}`, "append", "nl/rtm")
 	cluster.CreateGap(func() {
 		cluster.MustRun(`{"key":"logged","type":"gate_in","payload":"`+marker+`"}`, "append", "nl/rtm")

@@ -34,15 +34,15 @@ func startSpareNode(t *testing.T, cluster *harness.Cluster, country, executable 
 
 func TestNodesRefuseAFeatureLevelThatANodeMayNotSupport(t *testing.T) {
 	t.Parallel()
-	previous := harness.BuildRelease(t, previousRelease)
-	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial})
+	previous := harness.BuildRelease(t, harness.LatestRelease)
+	cluster := harness.StartCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelProvedFacts})
 	spare := startSpareNode(t, cluster, "nl", previous)
 	raiseLevel := func(ctx context.Context) error {
 		_, err := cluster.Client.Configure(ctx, "nl", entry.SetFeatureLevel{Level: entry.LatestFeatureLevel})
 		return err
 	}
 	err := raiseLevel(harness.NewContext(t))
-	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); !strings.Contains(err.Error(), "node nl-4 supports feature level 1") {
+	if testutil.RequireCode(t, err, entry.CodeUnsafeChange); !strings.Contains(err.Error(), "node nl-4 supports feature level 4") {
 		t.Fatalf("the refusal is %v, expected one that names nl-4", err)
 	}
 

@@ -10,6 +10,7 @@ func TestReleasedCountryWithOpenAndCancelledMovesResumes(t *testing.T) {
 	r := extractArchive(t, "testdata/85b67b10b040-moves.zip")
 	r.MustStart(r.Nodes...)
 	r.MustRun("", "shard", "move", "nl/ams")
+	r.migrate()
 	r.MustRun("", "status", "--wait")
 	r.MustRun("", "verify", r.getPath("receipts.jsonl"))
 

@@ -14,14 +14,14 @@ import (
 
 func TestFinalizeRefusesWhileAWitnessRunsAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	previous := harness.BuildRelease(t, previousRelease)
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}, NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelInitial})
+	previous := harness.BuildRelease(t, harness.LatestRelease)
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/rtm", "de/ham"}, NodeCount: 1, ReplicaCount: 1, FeatureLevel: entry.FeatureLevelProvedFacts})
 	witnessNode := startSpareNode(t, cluster, "de", previous)
 	witness := harness.DecodeLine[struct{ Name, Key, URL string }](t, cluster.MustRun("", "witness", "key", "de", witnessNode.Name))
 	cluster.MustRun("", "witness", "add", "nl", witness.Key, witness.URL)
 	harness.WaitUntil(t, "the status names the witness and its level", func() bool {
 		witnesses := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "status", "nl")).Witnesses
-		return len(witnesses) == 1 && witnesses[0].Name == witness.Name && witnesses[0].MaxFeatureLevel == entry.FeatureLevelInitial
+		return len(witnesses) == 1 && witnesses[0].Name == witness.Name && witnesses[0].MaxFeatureLevel == entry.FeatureLevelProvedFacts
 	})
 	if result := cluster.Run("", "upgrade", "finalize", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "witness "+witness.Name) {
 		t.Fatalf("expected a refusal that names the witness: %s", result)
@@ -34,8 +34,8 @@ func TestFinalizeRefusesWhileAWitnessRunsAnEarlierRelease(t *testing.T) {
 
 func TestPreviousReleaseMovesAReplicaToAnUpgradedNode(t *testing.T) {
 	t.Parallel()
-	previous := harness.BuildRelease(t, previousRelease)
-	cluster := startPreviousCluster(t, previous, previousRelease)
+	previous := harness.BuildRelease(t, harness.LatestRelease)
+	cluster := startPreviousCluster(t, previous, harness.LatestRelease)
 	spare := startSpareNode(t, cluster, "nl", harness.GetExecutable(t))
 	cluster.MustRun("", "status", "--wait")
 	command := exec.CommandContext(harness.NewContext(t), previous, "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String(), "shard", "move", "nl/rtm", "--from", "nl-3", "--to", spare.Name)

@@ -63,6 +63,7 @@ func TestRootKeysEndorseAReleasedMoveOfTheRegistry(t *testing.T) {
 	r.MustStart(r.Nodes...)
 	setTrustedSets(t, r.TrustPath, requireUnendorsed(t, r.Run("", "read", "nl/rtm")))
 	r.MustRun("", "backup", "nl/*", t.TempDir())
+	r.MustRun("", "upgrade", "migrate", "nl")
 	r.MustRun("", "status", "--wait", "--timeout", harness.Timeout.String())
 	proposalPath := r.getPath("endorsement.json")
 	r.MustRun("", "shard", "endorse", "nl/_registry", "--prepare", proposalPath)

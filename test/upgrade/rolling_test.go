@@ -23,18 +23,18 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// The released commits. The nodes and writers of all but the first can run beside this one's.
+// The commits that were released before harness.LatestRelease.
 const (
 	firstRelease    = "85b67b10b040"
 	previousRelease = "c66c6c60ddc0"
-	latestRelease   = "9733fbdfae7e"
+	level2Release   = "9733fbdfae7e"
 	level3Release   = "6ee425e9bfd5"
 )
 
 // startPreviousCluster starts a country that executable has created, with that program on each node and view.
 func startPreviousCluster(t *testing.T, executable, commit string) *harness.Cluster {
 	harness.LockFixedPorts(t, commit)
-	basePort := map[string]string{previousRelease: "9740", latestRelease: "9780", level3Release: "9820"}[commit]
+	basePort := map[string]string{previousRelease: "9740", level2Release: "9780", level3Release: "9820", harness.LatestRelease: "9860"}[commit]
 	directory := t.TempDir()
 	dev := exec.CommandContext(harness.NewContext(t), executable, "dev", "--directory", directory, "--shards", "nl,nl/rtm", "--base-port", basePort)
 	output := testutil.Must(dev.StdoutPipe())
@@ -130,23 +130,12 @@ func startReader(t *testing.T, executable string, cluster *harness.Cluster, argu
 	return command
 }
 
-func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
-	checkRollingUpgrade(t, previousRelease, entry.FeatureLevelInitial)
-}
-
 func TestLatestReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
-	checkRollingUpgrade(t, latestRelease, entry.FeatureLevelRecordedFacts)
-}
-
-func TestLevel3ReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
-	checkRollingUpgrade(t, level3Release, entry.FeatureLevelPrunedCreator)
-}
-
-// checkRollingUpgrade upgrades a country that the release at commit has created, at its highest feature level.
-func checkRollingUpgrade(t *testing.T, commit string, level entry.FeatureLevel) {
+	const commit, level = harness.LatestRelease, entry.FeatureLevelProvedFacts
 	t.Parallel()
 	previous := harness.BuildRelease(t, commit)
 	cluster, outboxDirectory := startPreviousCluster(t, previous, commit), t.TempDir()
+	cluster.Executable = harness.GetExecutable(t)
 	writers := []*appendProcess{
 		startAppendProcess(t, previous, cluster, "country", "nl"),
 		startAppendProcess(t, previous, cluster, "port", "nl/rtm"),

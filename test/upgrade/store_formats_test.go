@@ -43,7 +43,7 @@ func TestLevel3ReleaseRefusesALevel4DataDirectoryAndStore(t *testing.T) {
 	requireRefusal(t, "format version", executable, "fsck", "--config", configPath)
 
 	restore := []string{"restore", "--from-store", testutil.Must(node.LoadConfig(configPath)).ObjectStore, "--config", configPath}
-	for _, earlier := range []string{executable, harness.BuildRelease(t, latestRelease)} {
+	for _, earlier := range []string{executable, harness.BuildRelease(t, level2Release)} {
 		testutil.RequireNoError(t, process.Wipe())
 		requireRefusal(t, "needs-feature-level-5", earlier, restore...)
 	}

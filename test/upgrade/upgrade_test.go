@@ -30,7 +30,7 @@ type release struct {
 
 // runOnEachRelease runs test on the archive that generate.sh made with each release.
 func runOnEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, commit := range []string{firstRelease, previousRelease, latestRelease} {
+	for _, commit := range []string{firstRelease, previousRelease, level2Release, harness.LatestRelease} {
 		t.Run(commit, func(t *testing.T) {
 			r := extractArchive(t, "testdata/"+commit+".zip")
 			r.commit = commit
@@ -68,13 +68,7 @@ func (r release) relocateObjectStore(process *devcluster.Process) {
 	path := r.getNodePath(process, provision.NodeConfigFileName)
 	config := regexp.MustCompile(`file://.*/cluster/`).ReplaceAllLiteral(testutil.Must(os.ReadFile(path)), []byte("file://"+r.Directory+"/"))
 	testutil.RequireNoError(r.t, os.WriteFile(path, config, 0o600))
-}
-
-func (r release) replaceInNodeConfigs(oldText, newText string) {
-	for _, process := range r.Nodes {
-		path := r.getNodePath(process, provision.NodeConfigFileName)
-		testutil.RequireNoError(r.t, os.WriteFile(path, bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(oldText), []byte(newText)), 0o600))
-	}
+	testutil.RequireNoError(r.t, os.RemoveAll(filepath.Join(process.DataDirectory, "object-stores")))
 }
 
 func (r release) getPath(elements ...string) string {
@@ -90,6 +84,15 @@ func (r release) readOutput(name string) harness.Result {
 	data, err := os.ReadFile(r.getPath(name))
 	testutil.RequireNoError(r.t, err)
 	return harness.Result{Stdout: string(data)}
+}
+
+// migrate runs `upgrade migrate`, which a country of harness.LatestRelease must not need.
+func (r release) migrate() {
+	r.t.Helper()
+	if r.commit != harness.LatestRelease {
+		r.MustRun("", "upgrade", "migrate", "nl")
+	}
+	testutil.RequireNoError(r.t, r.WaitUntilHealthy(harness.NewContext(r.t)))
 }
 
 func (r release) runOnNode(process *devcluster.Process, arguments ...string) {
@@ -144,7 +147,9 @@ func checkCountryResumesAfterAKill(t *testing.T, r release) {
 	if len(listFilesWithText(t, r.Directory, erasedPayload)) == 0 {
 		t.Fatal("the archive holds no content that awaits compaction")
 	}
-	testutil.RequireNoError(t, r.StartProcesses(harness.NewContext(t)))
+	r.MustStart(r.Nodes...)
+	r.migrate()
+	r.MustStart(r.Views...)
 	r.requireReceiptsOnEveryNode(1 << 32)
 	r.MustRun("", "verify", r.getPath("receipts.jsonl"))
 
@@ -163,7 +168,6 @@ func checkCountryResumesAfterAKill(t *testing.T, r release) {
 			t.Errorf("expected one event: %s", history)
 		}
 	}
-	r.MustRun("", "upgrade", "migrate", "nl")
 	// The rows of the archived events expire.
 	if shipment := r.MustRun("", "get", "nl/rtm", "queued-5"); !strings.Contains(shipment.Stdout, `"holder":"Maas"`) {
 		t.Errorf("expected a holder: %s", shipment)
@@ -187,24 +191,13 @@ func checkBackupRestoresACountry(t *testing.T, r release) {
 	for _, process := range r.Nodes {
 		testutil.RequireNoError(t, process.Wipe())
 	}
-	// At feature level 1, nodes that may change the object store refuse a recovery that accepts a loss.
-	isLevel1WithStore := r.commit == previousRelease
-	if isLevel1WithStore {
-		r.replaceInNodeConfigs(`/objects/nl"`, `/objects/nl?access=read-only"`)
-	}
 	r.runOnNode(r.Nodes[0], "restore", "nl/*", r.getPath("backup"))
 	r.MustStart(r.Nodes...)
 	harness.WaitUntil(t, "the country recovers", func() bool {
 		return r.Run("", "recover", "nl/*", "--head", r.getPath("backup", "heads"), "--head", r.getPath("saved.head")).ExitCode == 0
 	})
-	if isLevel1WithStore {
-		r.MustRun("", "status", "--wait")
-		r.replaceInNodeConfigs("?access=read-only", "")
-		for _, process := range r.Nodes {
-			process.Stop()
-		}
-		r.MustStart(r.Nodes...)
-	}
+	r.migrate()
+	r.MustRun("", "status", "--wait")
 	r.requireReceiptsOnEveryNode(harness.DecodeLines[harness.ResultLine](t, r.readOutput("backup.jsonl"))[0].Position)
 	r.MustRun(harness.FormatEvents("later", 1), "append", "nl/rtm")
 }

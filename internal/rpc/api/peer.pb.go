@@ -988,10 +988,8 @@ type ListRevocationsRequest struct {
 	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Asks for later_fingerprints. So does the ID of another pool.
 	NeedsFingerprints bool `protobuf:"varint,3,opt,name=needs_fingerprints,json=needsFingerprints,proto3" json:"needs_fingerprints,omitempty"`
-	// 0, or from the previous response: the sum of the node's suspended_copies.
-	SuspendedCopiesChecksum uint64 `protobuf:"fixed64,4,opt,name=suspended_copies_checksum,json=suspendedCopiesChecksum,proto3" json:"suspended_copies_checksum,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRevocationsRequest) Reset() {
@@ -1045,13 +1043,6 @@ func (x *ListRevocationsRequest) GetNeedsFingerprints() bool {
 	return false
 }
 
-func (x *ListRevocationsRequest) GetSuspendedCopiesChecksum() uint64 {
-	if x != nil {
-		return x.SuspendedCopiesChecksum
-	}
-	return 0
-}
-
 type ListRevocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed revoke_key entries.
@@ -1064,10 +1055,8 @@ type ListRevocationsResponse struct {
 	PoolSize uint64 `protobuf:"varint,4,opt,name=pool_size,json=poolSize,proto3" json:"pool_size,omitempty"`
 	// The first 8 bytes, big-endian, of the SHA-256 of each entry after next; of the last 1,048,576 if there are more.
 	LaterFingerprints []uint64 `protobuf:"fixed64,5,rep,packed,name=later_fingerprints,json=laterFingerprints,proto3" json:"later_fingerprints,omitempty"`
-	// A fingerprint of each flattened copy that the node's replicas suspend. Omitted if next has the request's checksum.
-	SuspendedCopies []uint64 `protobuf:"fixed64,6,rep,packed,name=suspended_copies,json=suspendedCopies,proto3" json:"suspended_copies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRevocationsResponse) Reset() {
@@ -1131,13 +1120,6 @@ func (x *ListRevocationsResponse) GetPoolSize() uint64 {
 func (x *ListRevocationsResponse) GetLaterFingerprints() []uint64 {
 	if x != nil {
 		return x.LaterFingerprints
-	}
-	return nil
-}
-
-func (x *ListRevocationsResponse) GetSuspendedCopies() []uint64 {
-	if x != nil {
-		return x.SuspendedCopies
 	}
 	return nil
 }
@@ -1607,19 +1589,17 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12$\n" +
 	"\x04pins\x18\x03 \x03(\v2\x10.chainlog.v1.PinR\x04pinsJ\x04\b\x04\x10\x05R\fmin_position\"8\n" +
 	"\x10ListPinsResponse\x12$\n" +
-	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"\xb4\x01\n" +
+	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"~\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12-\n" +
-	"\x12needs_fingerprints\x18\x03 \x01(\bR\x11needsFingerprints\x12:\n" +
-	"\x19suspended_copies_checksum\x18\x04 \x01(\x06R\x17suspendedCopiesChecksum\"\x86\x02\n" +
+	"\x12needs_fingerprints\x18\x03 \x01(\bR\x11needsFingerprintsJ\x04\b\x04\x10\x05\"\xe1\x01\n" +
 	"\x17ListRevocationsResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x127\n" +
 	"\x04next\x18\x02 \x01(\v2#.chainlog.v1.ListRevocationsRequestR\x04next\x12!\n" +
 	"\fsigner_paths\x18\x03 \x03(\fR\vsignerPaths\x12\x1b\n" +
 	"\tpool_size\x18\x04 \x01(\x04R\bpoolSize\x12-\n" +
-	"\x12later_fingerprints\x18\x05 \x03(\x06R\x11laterFingerprints\x12)\n" +
-	"\x10suspended_copies\x18\x06 \x03(\x06R\x0fsuspendedCopies\",\n" +
+	"\x12later_fingerprints\x18\x05 \x03(\x06R\x11laterFingerprintsJ\x04\b\x06\x10\a\",\n" +
 	"\x14ListSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\"@\n" +
 	"\x15ListSnapshotsResponse\x12'\n" +

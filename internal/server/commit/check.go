@@ -27,9 +27,9 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = checkFeatureLevel(&result.Prepared.Entry, featureLevel); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
-			} else if result.Err = q.checkAuthorityFields(&result.Prepared.Entry, featureLevel); result.Err != nil {
+			} else if result.Err = q.checkAuthorityFields(&result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = outcomeRejected, append(failed, pending)
-			} else if result.Err = checkCondition(pending.condition, &result.Prepared.Entry, featureLevel); result.Err != nil {
+			} else if result.Err = checkCondition(pending.condition, &result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = q.checkAuthority(state, result.Prepared, timestamp); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
@@ -38,7 +38,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				}
 			} else if result.Err = q.checkLevelSupport(&result.Prepared.Entry, state.GetRegistry()); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
-			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry, featureLevel); result.Err != nil {
+			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else {
 				valid = append(valid, pending)
@@ -59,9 +59,9 @@ func (q *Queue) checkAuthority(state *verifier.Verifier, prepared *verifier.Prep
 }
 
 // checkAuthorityFields refuses a grant whose types restrict too little, and a revocation for another cluster's country.
-func (q *Queue) checkAuthorityFields(e *entry.Entry, level entry.FeatureLevel) *entry.Error {
+func (q *Queue) checkAuthorityFields(e *entry.Entry) *entry.Error {
 	switch {
-	case e.Kind == entry.KindGrant && level >= entry.FeatureLevelRecordedFacts:
+	case e.Kind == entry.KindGrant:
 		return e.NewGrant.CheckTypePrefixes()
 	case e.Kind == entry.KindRevokeKey && e.RevokeKey.Country != "" && e.RevokeKey.ScopeID != q.shard.GetRegistryID():
 		return entry.Errorf(entry.CodeInvalidTarget, "the revocation is for registry %s, and that of shard %s is %s", e.RevokeKey.ScopeID, q.name, q.shard.GetRegistryID())

@@ -66,17 +66,14 @@ func decodeCondition(message *api.ConditionalEntry) (*replica.Condition, error) 
 	return condition, nil
 }
 
-// checkCondition refuses a condition that does not apply to e at level. condition may be nil.
-func checkCondition(condition *replica.Condition, e *entry.Entry, level entry.FeatureLevel) *entry.Error {
+// checkCondition refuses a condition that does not apply to e. condition may be nil.
+func checkCondition(condition *replica.Condition, e *entry.Entry) *entry.Error {
 	switch {
 	case condition == nil:
 	case !condition.IsErasure && len(e.Events) == 0:
 		return entry.Errorf(entry.CodeInvalidArgument, "if_last_position applies to the key of the entry's first event, and the entry has no event")
 	case condition.IsErasure && e.Tombstone == nil:
 		return entry.Errorf(entry.CodeInvalidArgument, "if_unchanged_since applies to a tombstone, and the entry has kind %s", e.Kind)
-	case condition.IsErasure && level < entry.FeatureLevelRecordedFacts:
-		// A replica of the previous release would ignore the condition, and so fork the chain.
-		return entry.Errorf(entry.CodeNotReady, "if_unchanged_since needs feature level %d, and this node's registry has level %d; see 'chainlog upgrade status'", entry.FeatureLevelRecordedFacts, level)
 	}
 	return nil
 }
@@ -88,8 +85,7 @@ func (q *Queue) observeErasureConditions(attempts []*attempt) []*attempt {
 		if condition == nil || !condition.IsErasure {
 			return false
 		}
-		// A replica of an earlier release would ignore such a condition, and so fork the chain.
-		condition.CountsTombstones = slices.Contains(condition.SpellingHashes, entry.AnyTombstone) && q.shard.GetFeatureLevel() >= entry.FeatureLevelProvedFacts
+		condition.CountsTombstones = slices.Contains(condition.SpellingHashes, entry.AnyTombstone)
 		positions, size, err := q.shard.FindLastEvents(condition.ListKeyHashes(&pending.result.Prepared.Entry), min(condition.LastPosition, math.MaxUint64-1)+1)
 		if err != nil {
 			refuseAll([]*attempt{pending}, q.newLookupError(err))

@@ -24,10 +24,9 @@ func TestMalformedErasureConditionsAreRefused(t *testing.T) {
 	}
 }
 
-func TestErasureConditionNeedsATombstoneAndFeatureLevel2(t *testing.T) {
+func TestErasureConditionNeedsATombstone(t *testing.T) {
 	t.Parallel()
 	condition, tombstone := &replica.Condition{IsErasure: true}, entry.NewTombstones(make([]entry.Target, 1))[0]
-	testutil.RequireCode(t, checkCondition(condition, &tombstone, entry.FeatureLevelInitial), entry.CodeNotReady)
-	testutil.RequireCode(t, checkCondition(condition, &entry.Entry{Kind: entry.KindEvents, Events: make([]entry.Event, 1)}, entry.LatestFeatureLevel), entry.CodeInvalidArgument)
-	testutil.RequireCode(t, checkCondition(&replica.Condition{}, &tombstone, entry.LatestFeatureLevel), entry.CodeInvalidArgument)
+	testutil.RequireCode(t, checkCondition(condition, &entry.Entry{Kind: entry.KindEvents, Events: make([]entry.Event, 1)}), entry.CodeInvalidArgument)
+	testutil.RequireCode(t, checkCondition(&replica.Condition{}, &tombstone), entry.CodeInvalidArgument)
 }

@@ -30,7 +30,7 @@ type Target interface {
 	// GetLatestTime returns the earliest time that the clocks of a majority of the replicas have not passed,
 	// or math.MaxInt64 if fewer clocks are known.
 	GetLatestTime() int64
-	// GetFeatureLevel returns the country's level in this node's copy of the registry.
+	// GetFeatureLevel returns the enforced level of this node's copy of the registry.
 	GetFeatureLevel() entry.FeatureLevel
 	// CheckNodeSupport asks nodes, and fails unless each reports that it supports level.
 	CheckNodeSupport(ctx context.Context, nodes []entry.Node, level entry.FeatureLevel) error

@@ -41,8 +41,6 @@ type ArchiveConfig struct {
 	ConfirmPosition func(context.Context) (uint64, error)
 	// CheckOwnership fails unless the replica may change the store. It may reuse a success that is younger than maxAge.
 	CheckOwnership func(ctx context.Context, maxAge time.Duration) error
-	// MayOffload reports whether the node can no longer be downgraded to a release without storage.ShardStore.Offload.
-	MayOffload func() bool
 	// SyncTombstones makes the applied tombstones durable in Store.
 	SyncTombstones func() error
 	// PrepareObject is that of storage.ArchiveConfig.

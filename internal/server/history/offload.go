@@ -17,7 +17,7 @@ const offloadInterval = 5 * time.Second
 // own goroutine, because a merge of the index can take minutes.
 func (a *Archive) runOffload(ctx context.Context) {
 	for delay := offloadInterval; wait.Sleep(ctx, delay); {
-		if delay = offloadInterval; a.config.MayOffload == nil || !a.config.MayOffload() || a.getOwnershipError() != nil {
+		if delay = offloadInterval; a.getOwnershipError() != nil {
 			continue
 		}
 		hasProgressed, err := a.config.Store.Offload(ctx)

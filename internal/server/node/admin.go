@@ -79,7 +79,6 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 		Problems: n.health.listProblems(), SentBytes: n.reads.GetStatistics().SentBytes + n.snapshots.GetSentBytes(),
 		IsAwaitingRegistry: !n.env.Log.GetIdentity().HasConfirmedFoundingFloor(), LacksObjectStore: n.config.ObjectStore == "", HasSecondObjectStore: new(n.config.SecondObjectStore != ""),
 	}
-	response.HasWritableObjectStore = n.hasWritableStore()
 	n.addVersions(response, transport.GetPeer(ctx))
 	if request.Msg.ListStoredShards {
 		stored, err := n.env.Store.ListShards()

@@ -47,7 +47,6 @@ func (n *Node) attachArchive(hosted *hostedShard) {
 		CheckOwnership: func(ctx context.Context, maxAge time.Duration) error {
 			return n.checkStoreOwnership(ctx, hosted, maxAge)
 		},
-		MayOffload:     func() bool { return n.registry.GetVersion().GetFeatureLevel() >= entry.FeatureLevelRecordedFacts },
 		ReadSegmentEnd: archive.Location{Bucket: n.objects, Shard: hosted.GetName(), ShardID: hosted.GetStore().GetShardID()}.ReadSegmentEnd,
 		PrepareObject:  hosted.tail.PrepareObject, EraseTail: hosted.eraseTail,
 		SyncTombstones:  hosted.SyncTombstones,

@@ -11,13 +11,13 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
-// applyFeatureLevel makes the node refuse callers below the registry's level. It fails if this program is below it.
+// applyFeatureLevel makes the node refuse callers below the enforced level. It fails if this program is below it.
 func (n *Node) applyFeatureLevel(state *registry.State) error {
 	level := state.GetFeatureLevel()
 	if level > entry.LatestFeatureLevel {
 		return entry.Errorf(entry.CodeUnsupportedVersion, "country %s is at feature level %d, and this program supports level %d; upgrade it", state.GetCountry(), level, entry.LatestFeatureLevel)
 	}
-	n.levelGate.SetRequiredLevel(level)
+	n.levelGate.SetRequiredLevel(state.GetEnforcedLevel())
 	return nil
 }
 
@@ -37,7 +37,7 @@ func (n *Node) checkNodeSupport(ctx context.Context, nodes []entry.Node, level e
 // addVersions sets the fields of response that say what this program supports.
 func (n *Node) addVersions(response *api.GetStatusResponse, caller transport.Peer) {
 	response.Version, response.MaxFeatureLevel = buildversion.GetVersion(), uint32(entry.LatestFeatureLevel)
-	response.FeatureLevel, response.SupportsSpellings = uint32(n.levelGate.GetRequiredLevel()), true
+	response.FeatureLevel = uint32(n.levelGate.GetRequiredLevel())
 	if !n.registry.HasPermission(caller.PublicKey, entry.PermissionConfigure, n.env.RegistryClock.GetLatestTime()) {
 		return
 	}

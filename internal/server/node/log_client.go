@@ -28,8 +28,10 @@ func (n *Node) getLogClient() (*client.Client, error) {
 	for _, node := range version.ListNodes() {
 		seeds = append(seeds, node.Address)
 	}
+	// The node has accepted its copy, even if an earlier release moved the registry without an endorsement.
+	trustedSets := append(version.ListSetDigests(), n.config.TrustedReplicaSets...)
 	created, err := client.New(client.Options{
-		Trust:  &client.Trust{Countries: map[string]entry.Hash{version.GetCountry(): registryShard.ID}, ReplicaSets: n.config.TrustedReplicaSets},
+		Trust:  &client.Trust{Countries: map[string]entry.Hash{version.GetCountry(): registryShard.ID}, ReplicaSets: trustedSets},
 		Seeds:  map[string][]string{version.GetCountry(): append(seeds, n.config.SeedAddresses...)},
 		Signer: n.credentials.signer, Certificate: certificate, Logger: n.logger,
 	})

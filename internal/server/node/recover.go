@@ -32,16 +32,6 @@ func (n *Node) buildRecoveryRequest(ctx context.Context, hosted *hostedShard, me
 		return nil, nil, err
 	}
 	request.Epoch = n.planEpoch(ctx, hosted, statuses, request)
-	if err := n.checkStoreAccess(statuses, request); err != nil {
-		return nil, nil, err
-	}
-	if request.Epoch == nil && version.GetFeatureLevel() == entry.FeatureLevelInitial {
-		for _, node := range version.ListReplicaNodes(hosted.GetName()) {
-			if status := statuses[node.Number]; status != nil && status.MaxFeatureLevel <= uint32(entry.FeatureLevelInitial) {
-				request.InitialLevelNodes = append(request.InitialLevelNodes, node.Number)
-			}
-		}
-	}
 	if err := n.addFormerNodes(version, statuses, hosted.GetName(), &request); err != nil {
 		return nil, nil, err
 	}

@@ -76,12 +76,12 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 	return request, evidence, err
 }
 
-// checkPeerStores fails if another node has more object stores than this one. Nodes of feature level 1 do not report theirs.
+// checkPeerStores fails if another node has more object stores than this one.
 func (n *Node) checkPeerStores(statuses nodeStatuses) error {
 	for _, number := range slices.Sorted(maps.Keys(statuses)) {
 		var setting string
 		switch status := statuses[number]; {
-		case n.objects == nil && status.GetMaxFeatureLevel() > uint32(entry.FeatureLevelInitial) && !status.LacksObjectStore:
+		case n.objects == nil && status != nil && !status.LacksObjectStore:
 			setting = "an object_store"
 		case n.config.SecondObjectStore == "" && status.GetHasSecondObjectStore():
 			setting = "a second_object_store"

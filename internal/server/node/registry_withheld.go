@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 )
@@ -29,36 +28,25 @@ func (n *Node) checkRegistryCopy(ctx context.Context) {
 	}
 }
 
-// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history or a pause that
+// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history that
 // checkRegistryCopy has yet to examine.
 func (n *Node) checkAllowlistIsKnown() error {
-	if n.hasUnexaminedPause() {
-		return entry.Errorf(entry.CodeNotReady, "node %s has not polled the registry since its pause", n.config.Name)
-	}
 	if fork, examined := n.registry.CheckFork(), n.examinedFork.Load(); fork != nil && (examined == nil || !errors.Is(fork, *examined)) {
 		return fork
 	}
 	return (*registryReplica)(n).CheckServing()
 }
 
-// hasUnexaminedPause is false above feature level 1, where a recovery has an epoch.
-func (n *Node) hasUnexaminedPause() bool {
-	return n.registry.GetVersion().GetFeatureLevel() == entry.FeatureLevelInitial && n.env.Revocations.Refresher.MayHavePausedSince(n.examinedRefresh.Load())
-}
-
 func (n *Node) runRegistryCopyChecks(ctx context.Context) error {
 	for {
 		select {
 		case <-time.After(abandonmentCheckInterval):
-		case <-n.examinedRefresh.Load().Context.Done():
 		case <-ctx.Done():
 			return nil
 		}
-		refresh := n.env.Revocations.Refresher.GetRefresh()
-		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil || n.hasUnexaminedPause() {
+		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil {
 			n.checkRegistryCopy(ctx)
 		}
-		n.examinedRefresh.Store(refresh)
 	}
 }
 

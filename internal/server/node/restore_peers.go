@@ -19,7 +19,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// runningRegistryTimeout bounds a restore's read of one node's whole registry.
+// runningRegistryTimeout bounds the read of one node's whole registry.
 const runningRegistryTimeout = time.Minute
 
 // listRunningReplicas returns the replicas of the named shard that answer with a valid head. state is the registry of the backup or the store.
@@ -30,7 +30,7 @@ func (r *Restorer) listRunningReplicas(ctx context.Context, name entry.ShardName
 		return nil
 	}
 	// The shard may have moved since. The longer registry may be an abandoned one, so state counts too.
-	running := r.fetchLongerRegistry(ctx, loaded, state)
+	running := fetchLongerRegistry(ctx, r.config, loaded, state)
 	nodes := state.ListReplicaNodes(name)
 	for _, node := range running.ListReplicaNodes(name) {
 		if !slices.ContainsFunc(nodes, func(listed entry.Node) bool { return getTarget(listed) == getTarget(node) }) {
@@ -57,12 +57,12 @@ func (r *Restorer) listRunningReplicas(ctx context.Context, name entry.ShardName
 }
 
 // fetchLongerRegistry returns the longest verified registry that a seed or a node of state serves, or state if none is longer.
-func (r *Restorer) fetchLongerRegistry(ctx context.Context, loaded *credentials, state *registry.State) *registry.State {
+func fetchLongerRegistry(ctx context.Context, config Config, loaded *credentials, state *registry.State) *registry.State {
 	var targets []transport.Target
 	for _, node := range state.ListNodes() {
 		targets = append(targets, getTarget(node))
 	}
-	for _, address := range r.config.SeedAddresses {
+	for _, address := range config.SeedAddresses {
 		targets = append(targets, transport.Target{Address: address, Unauthenticated: true})
 	}
 	type source struct {
@@ -87,7 +87,7 @@ func (r *Restorer) fetchLongerRegistry(ctx context.Context, loaded *credentials,
 		ctx, cancel := context.WithTimeout(ctx, runningRegistryTimeout)
 		replay := verifier.New(getRegistryID(state))
 		reader := batch.Reader{ShardID: replay.GetShardID(), Source: transport.NewPageSource(found.service, state.GetName())}
-		_, err := reader.ReadRegistry(ctx, replay, found.head, append(state.ListSetDigests(), r.config.TrustedReplicaSets...))
+		_, err := reader.ReadRegistry(ctx, replay, found.head, append(state.ListSetDigests(), config.TrustedReplicaSets...))
 		if cancel(); err == nil {
 			return replay.GetRegistry()
 		}

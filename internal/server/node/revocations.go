@@ -53,7 +53,7 @@ func (n *Node) startRevocationPool() {
 
 func (n *Node) listPolledNodes(state *registry.State) (numbers []uint16) {
 	for _, node := range state.ListNodes() {
-		if node.Number != n.env.Self && state.GetFeatureLevel() >= entry.KindRevokeKey.GetFeatureLevel() {
+		if node.Number != n.env.Self {
 			numbers = append(numbers, node.Number)
 		}
 	}
@@ -101,7 +101,7 @@ func (n *Node) runRevocationPolling(ctx context.Context) error {
 // pollRevocations copies the pool of the node with number until the registry no longer lists it.
 func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 	follower, refresher := revocations.NewFollower(n.env.Revocations), n.env.Revocations.Refresher
-	defer follower.Close()
+	defer follower.EndBacklog()
 	// answered is the last refresh for which the peer has sent its last page.
 	var answered *revocations.Refresh
 	for next := new(api.ListRevocationsRequest); ctx.Err() == nil; {
@@ -127,9 +127,7 @@ func (n *Node) pollRevocations(ctx context.Context, number uint16) {
 			continue
 		}
 		follower.AddPage(response)
-		next = &api.ListRevocationsRequest{
-			PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset(), SuspendedCopiesChecksum: response.GetNext().GetSuspendedCopiesChecksum(),
-		}
+		next = &api.ListRevocationsRequest{PoolId: response.GetNext().GetPoolId(), Offset: response.GetNext().GetOffset()}
 		if response.GetPoolSize() > next.Offset {
 			answered = nil
 		} else {

@@ -1,7 +1,6 @@
 package revocations
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -14,10 +13,10 @@ import (
 func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
 	switch e, recorded := &prepared.Entry, state.GetRevocations(); e.Kind {
 	case entry.KindGrant:
-		return p.checkRecipient(recorded, e.NewGrant.PublicKey, e.Grant, timestamp)
+		return recorded.CheckBars(p.ListRevocationsOf(e.NewGrant.PublicKey), e.Grant)
 	case entry.KindRotate:
 		if target, isFound := state.GetGrant(e.Rotate.Grant); isFound && e.Rotate.Grant != entry.RootGrant {
-			return p.checkRecipient(recorded, e.Rotate.PublicKey, target.Parent, timestamp)
+			return recorded.CheckBars(p.ListRevocationsOf(e.Rotate.PublicKey), target.Parent)
 		}
 	case entry.KindRevokeKey:
 		if recorded.EndsOnlyReinstatedGrants(&verifier.Revocation{RevokeKey: *e.RevokeKey, Digest: prepared.Digest}, timestamp) {
@@ -46,11 +45,6 @@ func (p *Pool) CheckAdmission(state *verifier.Verifier, prepared *verifier.Prepa
 		}
 	}
 	return nil
-}
-
-// checkRecipient checks that key may get a child of the grant at issuerPosition.
-func (p *Pool) checkRecipient(recorded verifier.Revocations, key entry.PublicKey, issuerPosition uint64, timestamp int64) *entry.Error {
-	return cmp.Or(recorded.CheckBars(p.ListRevocationsOf(key), issuerPosition), recorded.CheckReplacedIssuerKey(key, issuerPosition, timestamp))
 }
 
 // getPoolLimit returns the size of the pool from which a shard with state admits no revocation for the country by the

@@ -20,8 +20,6 @@ const (
 type Follower struct {
 	pool    *Pool
 	hasPage bool
-	// copiesChecksum is that of the peer's suspended copies in the last page.
-	copiesChecksum uint64
 	// lackedFingerprints are those of the peer's later pages that the pool lacks. The pool's mutex guards it.
 	lackedFingerprints map[uint64]bool
 	// remainingDuration is what maxBacklogDuration had left at startTime, when the last backlog began.
@@ -40,10 +38,6 @@ func NewFollower(pool *Pool) *Follower {
 
 // AddPage adds the peer's next page to the pool.
 func (f *Follower) AddPage(page *api.ListRevocationsResponse) {
-	if checksum := page.GetNext().GetSuspendedCopiesChecksum(); checksum != f.copiesChecksum {
-		f.copiesChecksum = checksum
-		f.pool.reportedCopies.setFromPeer(f, page.GetSuspendedCopies())
-	}
 	hasMore := page.GetPoolSize() > page.GetNext().GetOffset()
 	// A peer of the previous release sends no pool size.
 	peerSize := max(page.GetPoolSize(), page.GetNext().GetOffset())
@@ -109,13 +103,7 @@ func (f *Follower) beginBacklog(expectedSize uint64) {
 	}
 }
 
-// Close must follow the last request to the peer.
-func (f *Follower) Close() {
-	f.EndBacklog()
-	f.pool.reportedCopies.setFromPeer(f, nil)
-}
-
-// EndBacklog must follow a failed request to the peer.
+// EndBacklog must follow a failed request to the peer, and the last request.
 func (f *Follower) EndBacklog() {
 	if f.timer != nil {
 		f.timer.Stop()

@@ -53,8 +53,7 @@ type Pool struct {
 	// hasOverflowed reports that maxPoolBytes has excluded an entry.
 	hasOverflowed atomic.Bool
 	// expectedSize is the greatest of expectedSizes. Shards take no entry while size is below it.
-	expectedSize   atomic.Uint64
-	reportedCopies reportedCopies
+	expectedSize atomic.Uint64
 
 	mutex       sync.Mutex
 	revocations []*pooledRevocation
@@ -204,12 +203,6 @@ func (p *Pool) listFrom(offset uint64) []*pooledRevocation {
 // ListPage returns the revocations after those that request has seen. If request follows a page of this
 // pool, it waits for one until ctx ends.
 func (p *Pool) ListPage(ctx context.Context, request *api.ListRevocationsRequest) *api.ListRevocationsResponse {
-	page := p.waitForPage(ctx, request)
-	p.reportedCopies.addToPage(page, request.GetSuspendedCopiesChecksum())
-	return page
-}
-
-func (p *Pool) waitForPage(ctx context.Context, request *api.ListRevocationsRequest) *api.ListRevocationsResponse {
 	if request.GetPoolId() != p.id {
 		return p.appendFingerprints(p.buildPage(0))
 	}
@@ -232,7 +225,7 @@ func (p *Pool) appendFingerprints(page *api.ListRevocationsResponse) *api.ListRe
 
 // RewindRequest returns a request for which ListPage does not wait, and that omits nothing of the answer to request.
 func RewindRequest(request *api.ListRevocationsRequest) *api.ListRevocationsRequest {
-	rewound := &api.ListRevocationsRequest{SuspendedCopiesChecksum: request.GetSuspendedCopiesChecksum()}
+	rewound := &api.ListRevocationsRequest{}
 	if request.GetOffset() > 0 {
 		rewound.PoolId, rewound.Offset, rewound.NeedsFingerprints = request.GetPoolId(), request.GetOffset()-1, request.GetNeedsFingerprints()
 	}

@@ -156,7 +156,7 @@ func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
 	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0), revocation)
 	log.AppendData(revocation.Encode())
 	requireEntries(t, tracker.ListMissing(log.CopyVerifier(), 0))
-	if !NeedsBackfill(log.CopyVerifier()) {
+	if !log.CopyVerifier().GetRevocations().HasUntrackedRotations() {
 		t.Fatal("the rotated grant is live, and nothing is reported")
 	}
 	history := keyhistory.History{}
@@ -169,8 +169,8 @@ func TestTrackerEndsOrReportsAGrantWithAnUntrackedRotation(t *testing.T) {
 	if _, isLive := log.CopyVerifier().FindLiveGrant(stolen.Grant); isLive {
 		t.Fatal("the rotated grant is live after the backfill")
 	}
-	if NeedsBackfill(log.CopyVerifier()) {
-		t.Fatal("NeedsBackfill is true after the final backfill")
+	if recorded := log.CopyVerifier().GetRevocations(); recorded.HasUntrackedRotations() || !recorded.HasFinalBackfill() {
+		t.Fatal("the shard lacks a backfill entry after the final one")
 	}
 }
 

@@ -41,6 +41,9 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 	if err := s.checkOpen(); err != nil && permission != entry.PermissionConfigure && s.env.AuthenticateNode(caller) != nil {
 		return err
 	}
+	if err := s.migration.checkCaller(caller.PublicKey); err != nil && s.env.AuthenticateNode(caller) != nil {
+		return err
+	}
 	if !s.HasPermission(caller.PublicKey, permission) {
 		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
 			return s.CheckNetwork(caller)
@@ -95,7 +98,7 @@ func (s *Runner) getClock() *staleness.Tracker { return cmp.Or(s.staleness, s.en
 func (s *Runner) hasPermissionAt(key entry.PublicKey, permission entry.Permissions, timestamp int64) bool {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
-	return s.copies.HasPermission(s.applier.GetVerifier(), key, permission, timestamp)
+	return s.applier.GetVerifier().HasPermission(key, permission, timestamp)
 }
 
 // HasPermission reports whether key holds a live grant with permission. It takes no lock while the
@@ -109,11 +112,11 @@ func (s *Runner) HasPermission(key entry.PublicKey, permission entry.Permissions
 	defer s.verifierMutex.Unlock()
 	state, validUntil := s.applier.GetVerifier(), now+permissionCacheDuration.Microseconds()
 	// The margin keeps the log's time from passing the expiry while the answer is cached.
-	if s.copies.HasPermission(state, key, permission, max(now, state.GetTimestamp())+2*permissionCacheDuration.Microseconds()) {
+	if state.HasPermission(key, permission, max(now, state.GetTimestamp())+2*permissionCacheDuration.Microseconds()) {
 		s.permissions.Load().Store(cacheKey, validUntil)
 		return true
 	}
-	return s.copies.HasPermission(state, key, permission, now)
+	return state.HasPermission(key, permission, now)
 }
 
 // ListGrants returns the positions of the unpruned grants that key holds with permission.
@@ -149,9 +152,6 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	query, err := writerstate.NewQuery(s.applier.GetVerifier(), key, request)
 	if err == nil {
 		query.AddPooledRevocations(s.applier.GetVerifier(), s.env.Revocations.ListRevocationsOf)
-		if key == caller.PublicKey {
-			query.SuspendGrants(func(position uint64) *entry.Error { return s.copies.CheckGrant(s.applier.GetVerifier(), position) })
-		}
 	}
 	s.verifierMutex.Unlock()
 	if err != nil {
@@ -165,13 +165,12 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 		}
 		query.AdvanceTime(timestamp)
 	}
-	query.AllowsNewIssuer = s.env.GetRegistry().GetFeatureLevel() < entry.FeatureLevelRecordedFacts
 	response, err := query.BuildResponse(writerstate.History{Store: &appliedStore{runner: s}, Index: &s.assignments, FetchCountryPins: s.newCountryPinFetcher(ctx, key, request.GetPins())})
 	if err == nil {
 		if request.GetIncludeMissedGrants() {
-			response.MissedGrants, err = s.listMissedGrants(request.GetOmitUncomparedCopies())
+			response.MissedGrants = s.listMissedGrants()
 		}
-		return response, err
+		return response, nil
 	}
 	if errors.Is(err, storage.ErrNotStored) {
 		s.lacksHistory.Notify()

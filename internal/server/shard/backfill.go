@@ -9,7 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
-	"github.com/ridgeway-exchange/chainlog/internal/server/revocations"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -18,18 +17,15 @@ const (
 	maxBackfillRetryDelay = 5 * time.Second
 )
 
-// updateBackfillStatus updates lacksBackfill and lacksFinalBackfill. It requires verifierMutex.
+// updateBackfillStatus updates lacksBackfill. It requires verifierMutex.
 func (s *Runner) updateBackfillStatus() {
 	state := s.applier.GetVerifier()
-	s.lacksBackfill.Store(revocations.NeedsBackfill(state))
-	s.lacksFinalBackfill.Store(state.GetPosition() != 0 && !state.GetRevocations().HasFinalBackfill())
+	recorded := state.GetRevocations()
+	s.lacksBackfill.Store(state.GetPosition() != 0 && (recorded.HasUntrackedRotations() || !recorded.HasFinalBackfill()))
 }
 
 func (s *Runner) isBackfillPending() bool {
-	if state := s.env.GetRegistry(); state.GetFeatureLevel() < entry.FeatureLevelProvedFacts {
-		return s.lacksBackfill.Load() && state.IsUpgraded()
-	}
-	return s.lacksBackfill.Load() || s.lacksFinalBackfill.Load()
+	return s.lacksBackfill.Load() && s.env.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts
 }
 
 func (s *Runner) appendBackfillProblem(problems []*api.Problem) []*api.Problem {
@@ -38,19 +34,18 @@ func (s *Runner) appendBackfillProblem(problems []*api.Problem) []*api.Problem {
 	}
 	return append(problems, &api.Problem{
 		Code:    keyhistory.ProblemBackfillPending,
-		Message: fmt.Sprintf("%s lacks the backfill that follows `chainlog upgrade finalize`, so revocations can miss its grants that were rotated or flattened earlier", s.name),
+		Message: fmt.Sprintf("%s lacks the backfill that follows `chainlog upgrade migrate`, so revocations can miss its grants that were rotated or flattened earlier", s.name),
 		Remedy:  "restore the majority of each shard of the country, and open a pending port with `chainlog shard create`; the leader then records their keys, and otherwise logs why it cannot",
 	})
 }
 
-// isBackfillDue is isBackfillPending, and also true if the shard must start charging revocations. It is false until a port is open.
+// isBackfillDue is isBackfillPending, but false until a port is open.
 func (s *Runner) isBackfillDue() bool {
 	s.verifierMutex.Lock()
 	s.updateBackfillStatus()
-	state := s.applier.GetVerifier()
-	isOpen, needsAccounts := !state.GetInheritance().IsPending, state.GetRevocations().NeedsAccounts()
+	isOpen := !s.applier.GetVerifier().GetInheritance().IsPending
 	s.verifierMutex.Unlock()
-	return isOpen && (s.isBackfillPending() || needsAccounts && s.hasKeyEntries())
+	return isOpen && s.isBackfillPending()
 }
 
 // runBackfill appends the backfill entries that the shard lacks whenever this replica leads.

@@ -84,9 +84,6 @@ func (s *Runner) importGrants(ctx context.Context, built *builtImport) error {
 func (s *Runner) proposeDerived(ctx context.Context, encodings [][]byte) error {
 	prepared, submissions := verifier.Prepare(s.id, encodings), make([]replica.Submission, len(encodings))
 	for i := range prepared {
-		if err := s.env.GetRegistry().RequireFeatureLevel(prepared[i].Entry.GetFeatureLevel(), "an entry of kind "+prepared[i].Entry.Kind.String()); err != nil {
-			return err
-		}
 		submissions[i].Prepared = &prepared[i]
 	}
 	_, err := s.callReplica(ctx, func(tag any) {

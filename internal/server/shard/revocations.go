@@ -40,7 +40,7 @@ func (s *Runner) prependKeyEntries(submissions []replica.Submission) []replica.S
 		submitted := &submission.Prepared.Entry
 		return submitted.Kind == entry.KindRotate && submitted.Rotate.Grant != entry.RootGrant
 	})
-	if len(submissions) == 0 || !hasRotation && s.revocations.IsSettled() || !s.hasKeyEntries() {
+	if len(submissions) == 0 || !hasRotation && s.revocations.IsSettled() {
 		return submissions
 	}
 	s.verifierMutex.Lock()
@@ -55,10 +55,6 @@ func (s *Runner) prependKeyEntries(submissions []replica.Submission) []replica.S
 		return nil
 	}
 	return slices.Concat(s.prepareUnanswered(encodings), submissions)
-}
-
-func (s *Runner) hasKeyEntries() bool {
-	return s.env.GetRegistry().GetFeatureLevel() >= entry.KindRevokeKey.GetFeatureLevel()
 }
 
 func (s *Runner) prepareUnanswered(encodings [][]byte) []replica.Submission {
@@ -77,7 +73,6 @@ func (s *Runner) runRevocationExchange(ctx context.Context) {
 		state, timestamp := s.applier.GetVerifier(), s.getExpiryTime()
 		recorded, missing := s.revocations.TakeRecorded(state), s.revocations.ListMissing(state, timestamp)
 		problem := s.revocations.CheckConvergence(timestamp)
-		s.updateCopyProblem()
 		s.verifierMutex.Unlock()
 		s.env.Revocations.AddRecorded(recorded)
 		if len(missing) > 0 {
@@ -97,8 +92,6 @@ func (s *Runner) runRevocationExchange(ctx context.Context) {
 // appendRevocations appends encodings if this replica leads. It fails if that does, or if no replica leads.
 func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) error {
 	switch current := s.status.Load(); {
-	case !s.hasKeyEntries():
-		return fmt.Errorf("the shard lacks %d revocations of other shards, which need 'chainlog upgrade finalize'", len(encodings))
 	case current.IsLeader:
 		submissions := s.prepareUnanswered(encodings)
 		_, err := s.callReplica(ctx, func(tag any) {
@@ -115,13 +108,11 @@ func (s *Runner) appendRevocations(ctx context.Context, encodings [][]byte) erro
 	return nil
 }
 
-// listMissedGrants returns the grants that the problems revocation_missing and revocation_incomplete name.
-func (s *Runner) listMissedGrants(omitUncompared bool) ([]uint64, error) {
+// listMissedGrants returns the grants that the problem revocation_missing names.
+func (s *Runner) listMissedGrants() []uint64 {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
-	s.updateCopyProblem()
-	copies, err := s.copies.ListMissedCopies(omitUncompared)
-	return slices.Concat(copies, s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())), err
+	return s.revocations.ListMissedGrants(s.applier.GetVerifier(), s.getExpiryTime())
 }
 
 // AwaitsRevocations implements commit.Target.
@@ -131,7 +122,7 @@ func (t *commitTarget) AwaitsRevocations() bool {
 
 // CheckPooledRevocations implements commit.Target.
 func (t *commitTarget) CheckPooledRevocations(state *verifier.Verifier, prepared *verifier.Prepared, timestamp int64) *entry.Error {
-	return cmp.Or(t.copies.CheckAdmission(state, &prepared.Entry), t.env.Revocations.CheckAdmission(state, prepared, timestamp))
+	return cmp.Or(t.migration.checkEntry(state, &prepared.Entry), t.env.Revocations.CheckAdmission(state, prepared, timestamp))
 }
 
 // GetRegistryID implements commit.Target.

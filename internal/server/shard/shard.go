@@ -25,7 +25,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
-	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
@@ -96,8 +95,6 @@ type Environment struct {
 	FetchInheritance func(ctx context.Context, port registry.ShardDefinition, knownState []byte) (verifier.InheritanceSource, error)
 	// BuildBackfill returns the next backfill entries of a shard.
 	BuildBackfill func(context.Context, entry.ShardName) ([][]byte, error)
-	// FindMissedCopies returns the live flattened copies of a shard that the revocations missed.
-	FindMissedCopies func(context.Context, entry.ShardName, []*verifier.Revocation) (keyhistory.MissedCopies, error)
 	// ObserveStages receives samples of the times from an append's arrival to its receipt.
 	ObserveStages func(*commit.StageTimes)
 	// CompactCopies removes a shard's erased content from the node's caches and snapshots.
@@ -154,10 +151,8 @@ type Runner struct {
 	// isPending is set while a port that inherits has not applied the end of its import.
 	inherits  bool
 	isPending atomic.Bool
-	// lacksBackfill is revocations.NeedsBackfill of the applied state.
+	// lacksBackfill is true while the applied state lacks former keys or its final backfill.
 	lacksBackfill atomic.Bool
-	// lacksFinalBackfill is true while the applied state accepts issuer keys, which no verdict proves.
-	lacksFinalBackfill atomic.Bool
 	// hasHoldRule is that of the applied state.
 	hasHoldRule atomic.Bool
 	// hasStoreFailed is set once the store lacks an applied record.
@@ -174,10 +169,7 @@ type Runner struct {
 	listUnusedProposals func() []replica.ProposedEntry
 	// permissions caches the permissions that keys were found to hold, until authority changes.
 	permissions atomic.Pointer[sync.Map]
-	// copies is guarded by verifierMutex, and copyProblem is its last error. copyComparisons wakes runCopyComparisons.
-	copies          *revocations.CopyTracker
-	copyProblem     atomic.Pointer[string]
-	copyComparisons wait.Signal
+	migration   migrationGate
 	// revocations is guarded by verifierMutex. authorityChanges wakes runRevocationExchange.
 	revocations      *revocations.Tracker
 	authorityChanges wait.Signal
@@ -221,7 +213,6 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: newReaderBudget(),
 		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
 		authorityChanges: wait.NewSignal(), revocations: revocations.NewTracker(env.Revocations),
-		copyComparisons: wait.NewSignal(), copies: revocations.NewCopyTracker(env.Revocations),
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -230,6 +221,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.applyCalls.task, s.heads.calls.task = s.tasks.NewTask(s.applyCalls.runCalls), s.tasks.NewTask(s.heads.calls.runCalls)
 	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.observeStages, s.requestSubmission)
 	s.permissions.Store(&sync.Map{})
+	s.migration = migrationGate{shard: s.name, getRegistry: env.GetRegistry, useVerifier: s.UseVerifier}
 	point, isSalvaged, err := s.openStore()
 	if err != nil {
 		return nil, fmt.Errorf("open the storage of shard %s: %w", s.name, err)
@@ -284,7 +276,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 func (s *Runner) Start(onBatch func(batch.Verified), onHead func(size uint64, note []byte)) {
 	s.heads.onBatch = onBatch
 	s.startHeads(onHead)
-	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill, s.runCopyComparisons} {
+	for _, run := range []func(context.Context){s.syncs.run, s.compactions.Run, s.repairer.Run, s.runRevocationExchange, s.runHandOver, s.runImport, s.runBackfill} {
 		s.workers.Go(func() { run(s.ctx) })
 	}
 	for _, task := range []*schedule.Task{s.commitTask, s.raftCalls.task, s.applyCalls.task, s.heads.calls.task} {

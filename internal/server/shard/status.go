@@ -216,5 +216,5 @@ func (s *Runner) listProblems(current replica.Status) []*api.Problem {
 			Remedy:  "start or reconnect a majority of the shard's replicas",
 		})
 	}
-	return s.problems.appendTo(s.appendCopyProblem(s.appendBackfillProblem(problems)))
+	return s.problems.appendTo(s.migration.appendProblem(s.appendBackfillProblem(problems)))
 }

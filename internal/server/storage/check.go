@@ -115,6 +115,18 @@ func CheckRecords(ctx context.Context, directory string, options Options, onProg
 	return reports, nil
 }
 
+// VisitRecords passes the intact synced records of the shard called name to visit, in order. It changes no file and
+// takes no lock. A record's Data is valid only during the call.
+func VisitRecords(ctx context.Context, directory string, name entry.ShardName, visit func(entry.Record)) error {
+	_, err := checkShard(Options{}.addDefaults(directory).Files, name, func(read *readBatch) error {
+		for index := range read.records {
+			visit(read.records[index].Record)
+		}
+		return ctx.Err()
+	})
+	return err
+}
+
 func checkShard(files FileStore, name entry.ShardName, onBatch func(*readBatch) error) (Report, error) {
 	report, directory := Report{Shard: name}, getShardDirectory(name)
 	state, err := readShardState(files, directory)

@@ -18,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
+	"github.com/ridgeway-exchange/chainlog/internal/tools/migration"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/provision"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -81,14 +82,14 @@ type Cluster struct {
 }
 
 // Start creates or reopens a cluster, and returns once every shard accepts appends and every view
-// serves. ctx bounds only the start.
+// serves. It migrates a cluster of an earlier release. ctx bounds only the start.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	cluster, err := Create(options)
 	if err != nil {
 		return nil, err
 	}
 	if err = cluster.checkAddressesAreFree(); err == nil {
-		err = cluster.StartProcesses(ctx)
+		err = cluster.startProcesses(ctx, cluster.migrateCountries)
 	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
@@ -171,12 +172,33 @@ func (c *Cluster) open() (err error) {
 	return err
 }
 
-// StartProcesses is the second half of Start. It also writes nodes.json and views.json.
+// StartProcesses is the second half of Start, without the migration. It also writes nodes.json and views.json.
 func (c *Cluster) StartProcesses(ctx context.Context) error {
+	return c.startProcesses(ctx, func(context.Context) error { return nil })
+}
+
+func (c *Cluster) migrateCountries(ctx context.Context) error {
+	for _, country := range c.Client.ListCountries() {
+		state, err := c.Client.GetRegistry(ctx, country)
+		if err == nil && state.NeedsMigration() {
+			err = migration.Migrator{Operator: &operator.Operator{Client: c.Client, Country: country}, OnShard: func(migration.ShardResult) {}}.Migrate(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("migrate country %s: %w", country, err)
+		}
+	}
+	return nil
+}
+
+// startProcesses calls prepareCountries after the nodes' start, and before the views'.
+func (c *Cluster) startProcesses(ctx context.Context, prepareCountries func(context.Context) error) error {
 	if err := startAll(ctx, c.Nodes); err != nil {
 		return err
 	}
 	if err := c.WaitUntilHealthy(ctx); err != nil {
+		return err
+	}
+	if err := prepareCountries(ctx); err != nil {
 		return err
 	}
 	if !c.AreViewsAuthorized {

@@ -26,7 +26,7 @@ func fetchMissedGrants(ctx context.Context, logClient *client.Client, registrySt
 	}) {
 		return isMissed, nil
 	}
-	reported, err := logClient.ListMissedGrants(ctx, shard, true)
+	reported, err := logClient.ListMissedGrants(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -50,12 +50,12 @@ func fetchMissedGrants(ctx context.Context, logClient *client.Client, registrySt
 			return nil, fmt.Errorf("read the grants of shard %s: %w", source, err)
 		}
 		// A port lacks the timestamps of the revocations that it has inherited.
-		clock := keyhistory.NewRevocationClock(readTimestamp, states[keyhistory.GetIssuingShard(state)], sourceState)
-		missed, err := history.FindMissedCopies(state, sourceState, sourceHistory, revocations, clock)
+		clock := newRevocationClock(readTimestamp, states[keyhistory.GetIssuingShard(state)], sourceState)
+		missed, err := findMissedCopies(state, sourceState, history, sourceHistory, revocations, clock)
 		if err != nil {
 			return nil, err
 		}
-		for _, position := range slices.AppendSeq(findOrphanedCopies(state, history, sourceState, sourceHistory, states), maps.Keys(missed)) {
+		for _, position := range append(missed, findOrphanedCopies(state, history, sourceState, sourceHistory, states)...) {
 			isMissed[position] = true
 		}
 	}

@@ -45,16 +45,16 @@ func CopyGrants(ctx context.Context, logClient *client.Client, source, destinati
 	return copier.results, copier.copyCount
 }
 
-// CheckCopySupported fails unless all nodes of country report pending copies.
+// CheckCopySupported fails if country needs `chainlog upgrade migrate`. A copy of a flattened copy could outlast its broker's revocation.
 func CheckCopySupported(ctx context.Context, logClient *client.Client, country string) error {
 	state, err := logClient.GetCachedRegistry(ctx, country)
-	if err == nil && state.GetFeatureLevel() < entry.FeatureLevelRecordedFacts {
+	if err == nil && state.NeedsMigration() {
 		state, err = logClient.GetRegistry(ctx, country)
 	}
-	if err != nil {
-		return err
+	if err == nil && state.NeedsMigration() {
+		return entry.Errorf(entry.CodeUnsupportedVersion, "copying grants needs a migrated country; run 'chainlog upgrade migrate %s'", country)
 	}
-	return state.RequireFeatureLevel(entry.FeatureLevelRecordedFacts, "copying grants")
+	return err
 }
 
 // grantCopier is one call of CopyGrants.
@@ -125,10 +125,7 @@ func (c *grantCopier) issuePendingCopies(ctx context.Context, originals []entry.
 // activateCopies rotates each copy to its holder if a new selection has the original unchanged.
 // It returns the originals that need another copy, with their present key and permissions.
 func (c *grantCopier) activateCopies(ctx context.Context, copies []pendingCopy) (changed []entry.GrantState, _ error) {
-	selection, err := selectGrants(ctx, c.client, c.source, c.destination, true)
-	if err == nil && slices.ContainsFunc(copies, func(pending pendingCopy) bool { return selection.isFlattened[pending.original.Position] }) {
-		selection, err = selectGrants(ctx, c.client, c.source, c.destination, false)
-	}
+	selection, err := SelectGrants(ctx, c.client, c.source, c.destination)
 	if err != nil {
 		return nil, fmt.Errorf("check %s for revocations during the copy: %w", c.source, err)
 	}
@@ -196,7 +193,7 @@ func (c *grantCopier) settlePendingCopies(ctx context.Context) error {
 	if len(copies) == 0 {
 		return nil
 	}
-	selection, selectionErr := selectGrants(ctx, c.client, c.source, c.destination, false)
+	selection, selectionErr := SelectGrants(ctx, c.client, c.source, c.destination)
 	history, historyErr := fetchGrantHistory(ctx, c.client, c.source)
 	if err := errors.Join(selectionErr, historyErr); err != nil {
 		return err

@@ -28,35 +28,11 @@ type GrantSelection struct {
 	// Unaccepted are the rotated grants whose key has accepted neither them nor their subject.
 	// Own has only their read permission, because the key would accept a copy from the operator.
 	Unaccepted []entry.GrantState
-	// isFlattened marks the flattened copies in the source, and their descendants.
-	isFlattened map[uint64]bool
 }
 
 // SelectGrants reads the live grants of source that descend from the client's key. destination is
-// empty while that shard does not exist. Only the country's other shards show whether a revocation has missed a
-// flattened copy, so it waits for that comparison unless destination has an equal grant for each one.
-func SelectGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName) (GrantSelection, error) {
-	selection, err := selectGrants(ctx, logClient, source, destination, true)
-	var flattened []client.GrantRequest
-	for _, grant := range selection.Own {
-		if selection.isFlattened[grant.Position] {
-			flattened = append(flattened, client.GrantRequest{Grant: grant.Grant})
-		}
-	}
-	if err != nil || len(flattened) == 0 {
-		return selection, err
-	}
-	if destination != "" {
-		existing, err := logClient.FindEqualGrants(ctx, destination, flattened)
-		if err != nil || !slices.ContainsFunc(existing, func(result client.Result) bool { return result.Outcome != client.Saved }) {
-			return selection, err
-		}
-	}
-	return selectGrants(ctx, logClient, source, destination, false)
-}
-
-// selectGrants does not wait for the comparison of flattened copies if omitUncompared is set. Own may then have missed ones.
-func selectGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName, omitUncompared bool) (selection GrantSelection, err error) {
+// empty while that shard does not exist.
+func SelectGrants(ctx context.Context, logClient *client.Client, source, destination entry.ShardName) (selection GrantSelection, err error) {
 	var history grantHistory
 	if destination != "" {
 		if history, err = fetchGrantHistory(ctx, logClient, destination); err != nil {
@@ -64,7 +40,7 @@ func selectGrants(ctx context.Context, logClient *client.Client, source, destina
 		}
 	}
 	// This precedes the state, so that a missed grant that ends between the two calls is not selected.
-	missed, err := logClient.ListMissedGrants(ctx, source, omitUncompared)
+	missed, err := logClient.ListMissedGrants(ctx, source)
 	if err != nil {
 		return selection, err
 	}
@@ -94,10 +70,8 @@ func selectGrants(ctx context.Context, logClient *client.Client, source, destina
 	})}
 	// isDelegated marks the descendants of the key's grants. One that has come back to the key is still its issuer's to revoke.
 	isDelegated := map[uint64]bool{}
-	selection.isFlattened = map[uint64]bool{}
 	for _, grant := range grants { // A parent precedes its children.
 		isMissed[grant.Position] = isMissed[grant.Position] || isMissed[grant.Parent]
-		selection.isFlattened[grant.Position] = state.GetRevocations().HasIssuerKeys(grant.Position) || selection.isFlattened[grant.Parent]
 		if grant.PublicKey == key && !isUnaccepted[grant.Position] && !isDelegated[grant.Parent] {
 			isOwnIssuer[grant.Position] = true
 			continue

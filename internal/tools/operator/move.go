@@ -287,7 +287,7 @@ func (o *Operator) tryFinishOpenMove(ctx context.Context, cluster *clusterState,
 	if err != nil || status.Leader == "" {
 		return fmt.Sprintf("a leader of %s", name), err
 	}
-	isApplied, err := o.changeSets(ctx, shard, append(listFence(cluster.registry, name, cluster.registry.GetPosition()), status.endOlderSet(openSets))...)
+	isApplied, err := o.changeSets(ctx, shard, entry.FenceReplicaSets{Shard: name, ObservedPosition: cluster.registry.GetPosition()}, status.endOlderSet(openSets))
 	if err != nil {
 		return "", fmt.Errorf("finish moving %s to %s: %w", name, move.To, err)
 	}

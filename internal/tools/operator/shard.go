@@ -80,15 +80,12 @@ func (o *Operator) IsInheritingPort(ctx context.Context, name entry.ShardName) (
 
 // planCreation returns the changes of the one registry entry that creates the shard with name.
 func (o *Operator) planCreation(ctx context.Context, state *registry.State, name entry.ShardName, members []entry.Node) ([]entry.Change, error) {
+	if err := state.RequireFeatureLevel(entry.FeatureLevelProvedFacts, "creating a shard"); err != nil {
+		return nil, err
+	}
 	countryShard, inherits := state.GetShard(entry.ShardName(o.Country))
 	if inherits {
-		if err := state.RequireFeatureLevel(entry.KindSplit.GetFeatureLevel(), "opening a port"); err != nil {
-			return nil, err
-		}
-		if err := o.checkCreatorIsInheritable(ctx, state); err != nil {
-			return nil, err
-		}
-		if err := o.waitForFinalBackfill(ctx, state); err != nil {
+		if err := o.waitForFinalBackfill(ctx); err != nil {
 			return nil, err
 		}
 		if err := o.checkGrantsAreReadable(ctx); err != nil {
@@ -104,34 +101,9 @@ func (o *Operator) planCreation(ctx context.Context, state *registry.State, name
 	return append(changes, plan), err
 }
 
-// checkCreatorIsInheritable fails if the country's feature level may not admit a new port's import of the country's grant 1.
-// A checkpoint can prune a grant that has ended before the import starts, so the grant must be live.
-func (o *Operator) checkCreatorIsInheritable(ctx context.Context, state *registry.State) error {
-	levelErr := state.RequireFeatureLevel(entry.FeatureLevelPrunedCreator, fmt.Sprintf("opening a port without a live grant 1 in shard %s", o.Country))
-	if levelErr == nil {
-		return nil
-	}
-	countryShard := entry.ShardName(o.Country)
-	held, err := o.Client.ListGrants(ctx, countryShard, o.Client.GetSigner().GetPublicKey())
-	if err != nil || slices.ContainsFunc(held, func(grant client.HeldGrant) bool { return grant.Position == entry.GenesisPosition }) {
-		return err
-	}
-	countryState, err := o.Client.GetVerifier(ctx, countryShard)
-	if err != nil {
-		return fmt.Errorf("%w; reading that grant failed: %w", levelErr, err)
-	}
-	if creator, found := countryState.GetGrant(entry.GenesisPosition); !found || !creator.IsLive(countryState.GetTimestamp()) {
-		return levelErr
-	}
-	return nil
-}
-
 // waitForFinalBackfill returns once no replica of the country's shard that is at the highest reported position lacks its
 // backfill. A port inherits that lack, and would accept unsigned keys although its genesis has ProvesFacts.
-func (o *Operator) waitForFinalBackfill(ctx context.Context, state *registry.State) error {
-	if state.GetFeatureLevel() < entry.FeatureLevelProvedFacts {
-		return nil
-	}
+func (o *Operator) waitForFinalBackfill(ctx context.Context) error {
 	return o.WaitUntil(ctx, func() (string, error) {
 		status, err := GetShardStatus(ctx, o.Client, entry.ShardName(o.Country))
 		var position uint64
@@ -184,7 +156,7 @@ func (o *Operator) waitUntilSplit(ctx context.Context, port entry.ShardName) err
 	if _, found := state.FindPredecessor(port); !found {
 		return nil
 	}
-	if err := state.RequireFeatureLevel(entry.KindSplit.GetFeatureLevel(), "splitting a port"); err != nil {
+	if err := state.RequireFeatureLevel(entry.FeatureLevelProvedFacts, "splitting a port"); err != nil {
 		return err
 	}
 	isFounded, isSplit := false, false
@@ -359,8 +331,7 @@ func (o *Operator) buildGenesis(ctx context.Context, name entry.ShardName, prede
 	}
 	root, _ := state.GetGrant(entry.RootGrant)
 	genesis, _, err := entry.BuildGenesis(entry.Genesis{
-		Name: name, Roots: root.Roots, Creator: creator, Predecessor: predecessor,
-		ProvesFacts: state.GetRegistry().GetFeatureLevel() >= entry.FeatureLevelProvedFacts, HasHoldRule: state.HasHoldRule(),
+		Name: name, Roots: root.Roots, Creator: creator, Predecessor: predecessor, ProvesFacts: true, HasHoldRule: state.HasHoldRule(),
 	}, o.Client.GetSigner())
 	return genesis, err
 }

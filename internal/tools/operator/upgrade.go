@@ -119,8 +119,15 @@ func (s UpgradeStatus) checkNodeSupport(level entry.FeatureLevel) error {
 	return nil
 }
 
-// FinalizeUpgrade is RaiseFeatureLevel to entry.LatestFeatureLevel.
+// FinalizeUpgrade is RaiseFeatureLevel to entry.LatestFeatureLevel. It refuses a country whose data of entry.FeatureLevelInitial is not migrated.
 func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
+	state, err := o.Client.GetRegistry(ctx, o.Country)
+	if err != nil {
+		return UpgradeStatus{}, err
+	}
+	if state.NeedsMigration() && (state.IsUpgraded() || state.GetFeatureLevel() == entry.FeatureLevelInitial) {
+		return UpgradeStatus{}, newUnsafeChangeError("country %s has existed at feature level 1; run 'chainlog upgrade migrate %[1]s' first", o.Country)
+	}
 	return o.RaiseFeatureLevel(ctx, entry.LatestFeatureLevel)
 }
 
@@ -152,7 +159,7 @@ func (o *Operator) RaiseFeatureLevel(ctx context.Context, level entry.FeatureLev
 			}
 			for _, shard := range report.GetShards() {
 				if lacksBackfill(shard.GetProblems()) {
-					return "node " + report.NodeName + " to record the keys of rotated and flattened grants", nil
+					return "the shards to record the keys of rotated and flattened grants", nil
 				}
 			}
 		}

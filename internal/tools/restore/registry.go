@@ -56,9 +56,7 @@ func (r *replacement) replaceNodes(shards []Result) error {
 	for _, node := range former.ListNodes() {
 		changes, lostNodes = append(changes, entry.RemoveNode{Number: node.Number}), append(lostNodes, node.Number)
 	}
-	if former.GetFeatureLevel() >= entry.KindEpoch.GetFeatureLevel() {
-		r.appendEntry(log.BuildEpoch(log.GetEpochNumber()+1, lostNodes))
-	}
+	r.appendEntry(log.BuildEpoch(log.GetEpochNumber()+1, lostNodes))
 	for part := range slices.Chunk(changes, entry.MaxChanges) {
 		if err := r.appendChanges(part...); err != nil {
 			return err

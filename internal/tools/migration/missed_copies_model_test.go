@@ -1,4 +1,4 @@
-package revocations
+package migration
 
 import (
 	"fmt"
@@ -10,14 +10,14 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 )
 
-// copyModel follows the broker of a copyFixture, whose destination knows none of its rotations. Its rules are:
+// brokerModel follows the broker of a copyFixture, whose destination knows none of its rotations. Its rules are:
 //
 //  1. The broker's key controls its grant, and so does each key that it has held since the operator's last rotation.
 //  2. The operator's revocation of a key that controls the grant at that time, live or ended, is meant to end the copy,
 //     unless the scanner has a live grant from another issuer in the source at that time.
-//  3. Exactly such a copy is reported and suspended. No later entry of either shard changes that, and no restart does.
+//  3. Exactly such a copy is missed. No later entry of either shard changes that.
 //  4. A port that inherits the copy gives it the same state.
-type copyModel struct {
+type brokerModel struct {
 	*copyFixture
 	random          *rand.Rand
 	controllingKeys map[entry.PublicKey]bool
@@ -32,14 +32,14 @@ type copyModel struct {
 	isCopyRevoked bool
 }
 
-func (m *copyModel) reinstateKey(key entry.PublicKey) {
+func (m *brokerModel) reinstateKey(key entry.PublicKey) {
 	for _, revocation := range m.unliftedRevocations[key] {
 		m.source.Admin.Reinstate(revocation)
 	}
 	delete(m.unliftedRevocations, key)
 }
 
-func (m *copyModel) runStep(step int) {
+func (m *brokerModel) runStep(step int) {
 	signer := logtest.NewSigner(fmt.Sprint("successor ", m.random.IntN(5)))
 	key := signer.GetPublicKey()
 	switch operation := m.random.IntN(16); {
@@ -93,27 +93,23 @@ func (m *copyModel) runStep(step int) {
 	}
 }
 
-func TestMissedCopiesMatchTheModelAtEveryRestart(t *testing.T) {
+func TestMissedCopiesMatchTheModelAfterEveryStep(t *testing.T) {
 	outcomeCounts := map[[2]bool]int{}
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			m := &copyModel{
+			m := &brokerModel{
 				copyFixture: newCopyFixture(t), random: rand.New(rand.NewPCG(seed, 0)), isBrokerLive: true, hasExpiries: seed >= 30,
 				controllingKeys: map[entry.PublicKey]bool{}, unliftedRevocations: map[entry.PublicKey][]*entry.Entry{}, heldKeys: map[entry.PublicKey]bool{},
 			}
-			running := NewCopyTracker(m.pool)
 			for step := range 25 {
 				m.runStep(step)
-				for name, tracker := range map[string]*CopyTracker{"running": running, "restarted": NewCopyTracker(m.pool)} {
-					isReported := m.compareCopies(tracker) != nil
-					if isSuspended := m.isCopySuspended(tracker); isReported != m.isCopyRevoked || isSuspended != m.isCopyRevoked {
-						t.Fatalf("after step %d a %s replica has isReported %t and isSuspended %t, expected %t", step, name, isReported, isSuspended, m.isCopyRevoked)
-					}
+				if isMissed := m.isCopyMissed(m.destination, m.copyPosition); isMissed != m.isCopyRevoked {
+					t.Fatalf("after step %d isMissed is %t, expected %t", step, isMissed, m.isCopyRevoked)
 				}
 				outcomeCounts[[2]bool{m.isBrokerLive, m.isCopyRevoked}]++
 			}
-			if isSuspended := m.isCopySuspendedInPort(); isSuspended != m.isCopyRevoked {
-				t.Fatalf("a port has isSuspended %t, expected %t", isSuspended, m.isCopyRevoked)
+			if isMissed := m.isCopyMissedInPort(); isMissed != m.isCopyRevoked {
+				t.Fatalf("a port has isMissed %t, expected %t", isMissed, m.isCopyRevoked)
 			}
 		})
 	}

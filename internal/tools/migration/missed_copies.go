@@ -1,63 +1,40 @@
-package keyhistory
+package migration
 
 import (
 	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// MissedCopy describes a live flattened copy that a revocation was meant to end.
-type MissedCopy struct {
-	RevokedKey entry.PublicKey
-	// IsAuthorized reports that the revocation's signer was an ancestor of both the copy and its original. Otherwise
-	// one of the two shards has another key for it, so the signer may be a thief.
-	IsAuthorized bool
-}
-
-// MissedCopies has a shard's missed copies by position.
-type MissedCopies map[uint64]MissedCopy
-
-// Merge adds other to m. An authorized revocation takes precedence.
-func (m MissedCopies) Merge(other MissedCopies) {
-	for position, missed := range other {
-		m.add(position, missed)
-	}
-}
-
-func (m MissedCopies) add(position uint64, missed MissedCopy) {
-	if !m[position].IsAuthorized {
-		m[position] = missed
-	}
-}
-
-// FindMissedCopies returns the live flattened copies in state, whose history is h, that revocations were meant to end
+// findMissedCopies returns the positions of the live flattened copies in state, which has history, that revocations were meant to end
 // by the rotations in the shard with sourceState. It judges each revocation by the grants and keys at its own position,
 // so later entries do not change the result. It calls getTimestamp only for a revocation whose time matters.
-func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceHistory History, revocations []*verifier.Revocation,
+func findMissedCopies(state, sourceState *verifier.Verifier, history, sourceHistory keyhistory.History, revocations []*verifier.Revocation,
 	getTimestamp func(*verifier.Revocation) (int64, error),
-) (MissedCopies, error) {
+) (missed []uint64, _ error) {
 	byKey := map[entry.PublicKey][]*verifier.Revocation{}
 	for _, revocation := range revocations {
 		key := revocation.PublicKey
 		byKey[key] = append(byKey[key], revocation)
 	}
-	destination, source := timeline{state, h}, timeline{sourceState, sourceHistory}
+	source := timeline{sourceState, sourceHistory}
 	// The creator's keys are no issuer keys.
-	hasRevokedKey := func(ancestor *Grant) bool {
+	hasRevokedKey := func(ancestor *keyhistory.Grant) bool {
 		return ancestor != sourceHistory[entry.GenesisPosition] && slices.ContainsFunc(ancestor.Keys, func(key entry.PublicKey) bool { return byKey[key] != nil })
 	}
-	var originals []Original
-	bySubject := map[string][]*Grant{}
+	var originals []keyhistory.Original
+	bySubject := map[string][]*keyhistory.Grant{}
 	for _, grant := range sourceHistory {
 		if bySubject[grant.Subject] = append(bySubject[grant.Subject], grant); slices.ContainsFunc(source.listAncestors(grant), hasRevokedKey) {
-			originals = append(originals, Original{Grant: grant, shard: sourceState.GetShardName()})
+			originals = append(originals, keyhistory.Original{Grant: grant, Shard: sourceState.GetShardName()})
 		}
 	}
-	recorded, missed := state.GetRevocations(), MissedCopies{}
-	for grant, matches := range h.MatchCopies(state, originals) {
-		copied := h[grant.Position]
+	recorded := state.GetRevocations()
+	for grant, matches := range history.MatchCopies(state, originals) {
+		copied := history[grant.Position]
 		isIssuerKey := func(key entry.PublicKey) bool { return recorded.HasIssuerKey(grant.Position, key) }
 		for _, original := range matches {
 			for _, ancestor := range source.listAncestors(original.Grant) {
@@ -67,35 +44,35 @@ func (h History) FindMissedCopies(state, sourceState *verifier.Verifier, sourceH
 				for index, key := range ancestor.Keys {
 					for _, revocation := range byKey[key] {
 						position := source.findEffectivePosition(revocation)
-						if !recorded.WasBelowKey(grant, revocation.Signer) || !ancestor.isControlledBy(key, position) {
+						if !recorded.WasBelowKey(grant, revocation.Signer) || !ancestor.IsControlledBy(key, position) {
 							continue
 						}
-						holder := original.Keys[max(original.countAssignments(position), 1)-1]
-						survivors := slices.DeleteFunc(slices.Clone(bySubject[grant.Subject]), func(other *Grant) bool {
-							return !other.isHeldBy(holder, position) || !source.outlivesRevocation(other, revocation)
+						holder := original.Keys[max(original.CountAssignments(position), 1)-1]
+						survivors := slices.DeleteFunc(slices.Clone(bySubject[grant.Subject]), func(other *keyhistory.Grant) bool {
+							return !other.IsHeldBy(holder, position) || !source.outlivesRevocation(other, revocation)
 						})
 						if len(survivors) > 0 {
 							timestamp, err := getTimestamp(revocation)
 							if err != nil {
 								return nil, err
 							}
-							timestamp = max(timestamp, copied.IssuedAt, ancestor.assignments[index].timestamp)
-							survivors = slices.DeleteFunc(survivors, func(other *Grant) bool { return other.IsExpired(timestamp) })
+							timestamp = max(timestamp, copied.IssuedAt, ancestor.Assignments[index].Timestamp)
+							survivors = slices.DeleteFunc(survivors, func(other *keyhistory.Grant) bool { return other.IsExpired(timestamp) })
 						}
 						if len(survivors) == 0 {
-							missed.add(grant.Position, MissedCopy{key, destination.isSignedAbove(copied, revocation) && source.isSignedAbove(ancestor, revocation)})
+							missed = append(missed, grant.Position)
 						}
 					}
 				}
 			}
 		}
 	}
-	return missed, nil
+	return slices.Compact(missed), nil
 }
 
-// NewRevocationClock returns a getTimestamp for FindMissedCopies. A revocation's time is the earliest at which it took
+// newRevocationClock returns a getTimestamp for findMissedCopies. A revocation's time is the earliest at which it took
 // effect in one of the shards with states, so an outage of one does not delay it. If none has it, it is their latest log time.
-func NewRevocationClock(readTimestamp func(entry.ShardName, uint64) (int64, error), states ...*verifier.Verifier) func(*verifier.Revocation) (int64, error) {
+func newRevocationClock(readTimestamp func(entry.ShardName, uint64) (int64, error), states ...*verifier.Verifier) func(*verifier.Revocation) (int64, error) {
 	timestamps := map[entry.Hash]int64{}
 	return func(revocation *verifier.Revocation) (int64, error) {
 		timestamp, isKnown := timestamps[revocation.Digest]
@@ -122,11 +99,11 @@ func NewRevocationClock(readTimestamp func(entry.ShardName, uint64) (int64, erro
 // timeline answers questions about the earlier states of one shard.
 type timeline struct {
 	state   *verifier.Verifier
-	history History
+	history keyhistory.History
 }
 
 // listAncestors omits the root keys.
-func (t timeline) listAncestors(grant *Grant) (ancestors []*Grant) {
+func (t timeline) listAncestors(grant *keyhistory.Grant) (ancestors []*keyhistory.Grant) {
 	for ancestor := t.history[grant.Parent]; ancestor != nil; ancestor = t.history[ancestor.Parent] {
 		ancestors = append(ancestors, ancestor)
 	}
@@ -150,7 +127,7 @@ func (t timeline) findEffectivePosition(revocation *verifier.Revocation) uint64 
 }
 
 // isSignedAbove reports whether the shard has accepted revocation, or would, from the holder of an ancestor of grant.
-func (t timeline) isSignedAbove(grant *Grant, revocation *verifier.Revocation) bool {
+func (t timeline) isSignedAbove(grant *keyhistory.Grant, revocation *verifier.Revocation) bool {
 	recorded := t.state.GetRevocations()
 	saved := recorded.GetRevocation(revocation.Digest)
 	if saved == nil {
@@ -159,23 +136,23 @@ func (t timeline) isSignedAbove(grant *Grant, revocation *verifier.Revocation) b
 		}
 	}
 	position := t.findEffectivePosition(revocation)
-	return grant.countAssignments(position) > 0 && (revocation.Signer == entry.PublicKey{} ||
-		slices.ContainsFunc(t.listAncestors(grant), func(ancestor *Grant) bool {
+	return grant.CountAssignments(position) > 0 && (revocation.Signer == entry.PublicKey{} ||
+		slices.ContainsFunc(t.listAncestors(grant), func(ancestor *keyhistory.Grant) bool {
 			// A port lacks the order of an inherited revocation and the signer's rotations, but has the subject paths that it held then.
-			return ancestor.isHeldBy(revocation.Signer, position) || saved != nil && saved.Position == 0 &&
-				slices.Contains(ancestor.Keys, revocation.Signer) && recorded.HasSignerPath(saved, ancestor.assignments[0].position)
+			return ancestor.IsHeldBy(revocation.Signer, position) || saved != nil && saved.Position == 0 &&
+				slices.Contains(ancestor.Keys, revocation.Signer) && recorded.HasSignerPath(saved, ancestor.Assignments[0].Position)
 		}))
 }
 
 // outlivesRevocation reports that no entry before revocation has ended grant, and that its key controls neither grant nor an ancestor.
-func (t timeline) outlivesRevocation(grant *Grant, revocation *verifier.Revocation) bool {
+func (t timeline) outlivesRevocation(grant *keyhistory.Grant, revocation *verifier.Revocation) bool {
 	position := t.findEffectivePosition(revocation)
-	return !slices.ContainsFunc(append(t.listAncestors(grant), grant), func(member *Grant) bool {
+	return !slices.ContainsFunc(append(t.listAncestors(grant), grant), func(member *keyhistory.Grant) bool {
 		endsMember := func(earlier *verifier.Revocation) bool {
-			isSelfRevocation := earlier.Signer == earlier.PublicKey && member.isHeldBy(earlier.PublicKey, earlier.Position)
-			return earlier.Position < position && member.isControlledBy(earlier.PublicKey, earlier.Position) && (isSelfRevocation || t.isSignedAbove(member, earlier))
+			isSelfRevocation := earlier.Signer == earlier.PublicKey && member.IsHeldBy(earlier.PublicKey, earlier.Position)
+			return earlier.Position < position && member.IsControlledBy(earlier.PublicKey, earlier.Position) && (isSelfRevocation || t.isSignedAbove(member, earlier))
 		}
-		return member.isControlledBy(revocation.PublicKey, position) || member.RevokedAt != 0 && member.RevokedAt < position ||
+		return member.IsControlledBy(revocation.PublicKey, position) || member.RevokedAt != 0 && member.RevokedAt < position ||
 			slices.ContainsFunc(member.Keys, func(key entry.PublicKey) bool {
 				return slices.ContainsFunc(t.state.GetRevocations().ListRevocationsOf(key), endsMember)
 			})
