@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,15 +42,8 @@ type Download struct {
 	isAssigned bool
 	// treeIndex is that of api.GetChunkRequest.
 	treeIndex uint32
-	// stripes holds each stripe's sources that have not failed: its relays, nearest first, and one replica.
+	// stripes holds each stripe's sources: its relays, nearest first, and one replica. It is constant once isAssigned is set.
 	stripes [][]*chunkSource
-}
-
-type chunkSource struct {
-	service apiconnect.SnapshotServiceClient
-	timeout time.Duration
-	// requestCount is the number of open requests.
-	requestCount atomic.Int32
 }
 
 // NewDownload returns the download of a manifest. If relayed is not nil, the
@@ -134,13 +126,14 @@ func (d *Download) fetchFromSources(ctx context.Context, hash entry.Hash, check 
 	}
 	for source := d.acquireSource(ctx, hash); source != nil; source = d.acquireSource(ctx, hash) {
 		sourceContext, cancel := context.WithTimeout(ctx, source.timeout)
+		go d.watchRequest(sourceContext, source, cancel)
 		chunk, err := fetch(sourceContext, source.service)
 		cancel()
 		source.requestCount.Add(-1)
 		if err == nil || ctx.Err() != nil {
 			return chunk, err
 		}
-		d.removeSource(source)
+		source.markFailed()
 	}
 	return client.CallReplicas(ctx, d.client, d.shard, func(ctx context.Context, endpoint client.Endpoint) (fetchedChunk, error) {
 		return fetch(ctx, transport.NewSnapshotClient(endpoint.HTTPClient, endpoint.URL))
@@ -177,18 +170,49 @@ func (d *Download) acquireSource(ctx context.Context, hash entry.Hash) *chunkSou
 	if len(d.stripes) == 0 {
 		return nil
 	}
-	assigned := d.stripes[int(hash[0])%len(d.stripes)]
-	if len(assigned) == 0 {
+	chosen := d.findStripeSource(int(hash[0]) % len(d.stripes))
+	if chosen == nil {
 		return nil
 	}
-	chosen, limit := assigned[0], assigned[0].requestCount.Load()-maxExcessRequests
-	for _, sources := range d.stripes {
-		if len(sources) != 0 && sources[0].requestCount.Load() < limit {
-			chosen, limit = sources[0], sources[0].requestCount.Load()
+	limit := chosen.requestCount.Load() - maxExcessRequests
+	for index := range d.stripes {
+		if other := d.findStripeSource(index); other != nil && other.requestCount.Load() < limit {
+			chosen, limit = other, other.requestCount.Load()
 		}
 	}
 	chosen.requestCount.Add(1)
 	return chosen
+}
+
+// findStripeSource returns the stripe's nearest source that has not failed, or nil. If all its relays
+// have failed, another stripe's relay precedes its replica. Every relay joined before the caller, so that forms no cycle.
+func (d *Download) findStripeSource(stripeIndex int) *chunkSource {
+	own := findWorkingSource(d.stripes[stripeIndex])
+	if own.isRelay() || !d.stripes[stripeIndex][0].isRelay() {
+		return own
+	}
+	for offset := range d.stripes {
+		if other := findWorkingSource(d.stripes[(stripeIndex+offset)%len(d.stripes)]); other.isRelay() {
+			return other
+		}
+	}
+	return own
+}
+
+// watchRequest calls cancel once source has failed. While the request is late, it pings all relays at once, so
+// that the fallbacks which are unreachable too cost no further timeout. It returns when ctx ends.
+func (d *Download) watchRequest(ctx context.Context, source *chunkSource, cancel context.CancelFunc) {
+	for ctx.Err() == nil {
+		waitContext, endWait := context.WithTimeout(ctx, pingInterval)
+		hasFailed := source.failed.WaitUntil(waitContext, source.hasFailed.Load)
+		if endWait(); hasFailed {
+			cancel()
+		} else if ctx.Err() == nil {
+			for _, listed := range slices.Concat(d.stripes...) {
+				listed.startPingIfDue()
+			}
+		}
+	}
 }
 
 // createRelaySources returns one source for each relay, however many stripes list it.
@@ -201,8 +225,7 @@ func (d *Download) createRelaySources(assigned []*api.ChunkStripe) [][]*chunkSou
 			}
 			target := transport.Target{Address: relay.Address, PublicKey: entry.PublicKey(relay.PublicKey)}
 			if sources[target] == nil {
-				// The connection closes by itself once it is idle.
-				sources[target] = &chunkSource{service: transport.NewSnapshotClient(transport.NewHTTPClient(d.client.GetCertificate(), target), target.GetURL()), timeout: relayChunkTimeout}
+				sources[target] = newRelaySource(d.client.GetCertificate(), target)
 			}
 			stripes[index] = append(stripes[index], sources[target])
 		}
@@ -247,12 +270,4 @@ func orderEndpoints(endpoints []client.Endpoint, manifestHash entry.Hash) []clie
 	slices.SortFunc(endpoints, func(a, b client.Endpoint) int { return cmp.Compare(a.Node.Name, b.Node.Name) })
 	first := int(manifestHash[0]) % max(len(endpoints), 1)
 	return slices.Concat(endpoints[first:], endpoints[:first])
-}
-
-func (d *Download) removeSource(failed *chunkSource) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for index, sources := range d.stripes {
-		d.stripes[index] = slices.DeleteFunc(sources, func(source *chunkSource) bool { return source == failed })
-	}
 }

@@ -62,6 +62,12 @@ type observedTransport struct {
 	readAt atomic.Pointer[time.Time]
 }
 
+// HasReceivedSince reports whether any response to a NewHTTPClient has made progress after since.
+func HasReceivedSince(client *http.Client, since time.Time) bool {
+	readAt := client.Transport.(*observedTransport).readAt.Load()
+	return readAt != nil && readAt.After(since)
+}
+
 // RoundTrip implements http.RoundTripper.
 func (t *observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	timeout, _ := request.Context().Value(responseTimeoutKey{}).(*responseTimeout)
