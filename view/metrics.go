@@ -1,6 +1,10 @@
 package view
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
+)
 
 // shardMetrics lists the metrics of each shard.
 var shardMetrics = []struct {
@@ -35,6 +39,10 @@ func (v *View) NewCollector() prometheus.Collector {
 		statuses, labels := v.GetStatus(), prometheus.Labels{"view": v.definition.Name}
 		relayed := prometheus.NewDesc("chainlog_view_relayed_bytes_total", "Entries and chunks sent to other consumers.", nil, labels)
 		metrics <- prometheus.MustNewConstMetric(relayed, prometheus.CounterValue, float64(v.GetRelayedBytes()))
+		if v.relay != nil {
+			mismatched := prometheus.NewDesc("chainlog_view_mismatched_fragments_total", relay.MismatchedFragmentsHelp, nil, labels)
+			metrics <- prometheus.MustNewConstMetric(mismatched, prometheus.CounterValue, float64(v.relay.GetStatistics().MismatchedFragmentCount))
+		}
 		for _, metric := range shardMetrics {
 			description := prometheus.NewDesc("chainlog_view_"+metric.name, metric.help, []string{"shard"}, labels)
 			for _, status := range statuses {

@@ -55,6 +55,10 @@ func (v *View) GetRelayedBytes() uint64 {
 }
 
 func newClusterView(ctx context.Context, c *client.Client, definition Definition, shards []entry.ShardName, options Options) (*View, error) {
+	advertisedAddress, err := relay.ParseAdvertisedAddress(options.AdvertisedAddress)
+	if err != nil {
+		return nil, err
+	}
 	keptShards, err := listKeptShards(ctx, c, definition.Name, options, shards)
 	if err != nil {
 		return nil, err
@@ -76,7 +80,7 @@ func newClusterView(ctx context.Context, c *client.Client, definition Definition
 		return nil, errors.Join(err, v.unlockCache())
 	}
 	if options.Listener != nil {
-		v.relay = relay.New(c, options.Listener, relay.Options{EgressBytesPerSecond: options.EgressBytesPerSecond})
+		v.relay = relay.New(c, options.Listener, relay.Options{EgressBytesPerSecond: options.EgressBytesPerSecond, AdvertisedAddress: advertisedAddress})
 		v.staleness = v.relay.GetStalenessMonitor()
 	} else {
 		v.staleness = staleness.NewClientMonitor(c)

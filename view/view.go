@@ -45,6 +45,9 @@ type Options struct {
 	// Listener, a TCP listener if set, makes the view a relay of recent entries and snapshot chunks,
 	// over TLS and for keys with the read permission. The View closes it.
 	Listener net.Listener
+	// AdvertisedAddress, IP:PORT or :PORT, is where other consumers reach Listener, as through a container's port mapping.
+	// The defaults are the IP address from which the view connects to the replicas, and the port of Listener.
+	AdvertisedAddress string
 	// NewHandler, if set, returns a handler for other HTTP requests on Listener.
 	NewHandler func(*View) http.Handler
 	// EgressBytesPerSecond is about the most that the view relays of one shard. 0 selects 64 MiB/s.

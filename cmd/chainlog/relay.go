@@ -17,8 +17,10 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 )
 
+const advertiseUsage = "`ADDRESS` (IP:port or :port) at which other consumers reach --listen, as through a port mapping"
+
 func newRelayCommand(app *application) *cobra.Command {
-	var listenAddress, metricsAddress string
+	var listenAddress, advertisedAddress, metricsAddress string
 	var options relay.Options
 	command := &cobra.Command{
 		Use:   "relay SHARD... --listen ADDRESS",
@@ -36,6 +38,10 @@ The relay's own key needs the read permission. Every view is a relay too.`,
 			if listenAddress == "" || options.EgressBytesPerSecond <= 0 || options.RetentionBytes <= 0 {
 				return newUsageError("--listen is required, and --egress-bytes-per-second and --retention-bytes must be positive")
 			}
+			var err error
+			if options.AdvertisedAddress, err = relay.ParseAdvertisedAddress(advertisedAddress); err != nil {
+				return newUsageError("--advertise: %s", entry.AsError(err).Message)
+			}
 			shards, err := app.waitForShards(command.Context(), patterns, app.newLogger())
 			if err != nil || command.Context().Err() != nil {
 				return err
@@ -48,6 +54,7 @@ The relay's own key needs the read permission. Every view is a relay too.`,
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "", "`ADDRESS` on which to serve subscribers")
+	command.Flags().StringVar(&advertisedAddress, "advertise", "", advertiseUsage)
 	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
 	command.Flags().Int64Var(&options.EgressBytesPerSecond, "egress-bytes-per-second", feed.DefaultEgressBytesPerSecond, "`RATE` of one shard to send at most")
 	command.Flags().IntVar(&options.RetentionBytes, "retention-bytes", relay.DefaultRetentionBytes, "`BYTES` of recent entries to keep for each shard")

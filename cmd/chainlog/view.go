@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/fanout/feed"
+	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
@@ -49,6 +50,7 @@ If its key holds a leaf grant with the attest permission, it also attests snapsh
 	}
 	set := command.Flags()
 	set.StringVar(&flags.listenAddress, "listen", "", "`ADDRESS` (host:port) of the view's API and relay")
+	set.StringVar(&flags.options.AdvertisedAddress, "advertise", "", advertiseUsage)
 	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
 	set.StringVar(&flags.options.CacheDirectory, "cache-directory", "", "`DIRECTORY` that keeps the state and the latest heads between runs")
 	set.StringVar(&flags.options.SharedMemoryDirectory, "shared-memory-directory", view.DefaultSharedMemoryDirectory, "tmpfs `DIRECTORY` that keeps the rows between runs")
@@ -69,6 +71,9 @@ func (app *application) runView(ctx context.Context, patterns []string, flags *v
 	options := flags.options
 	if options.MinAttestationCount < 1 || options.MaxReplayLength < 1 || options.EgressBytesPerSecond < 1 || options.SaveBytesPerSecond < 1 {
 		return newUsageError("--min-attestations, --max-replay-length, --egress-bytes-per-second and --save-bytes-per-second must be at least 1")
+	}
+	if _, err := relay.ParseAdvertisedAddress(options.AdvertisedAddress); err != nil {
+		return newUsageError("--advertise: %s", entry.AsError(err).Message)
 	}
 	options.Logger, options.FollowedCountries = app.newLogger(), listWildcardCountries(patterns)
 	shards, err := app.waitForShards(ctx, patterns, options.Logger)

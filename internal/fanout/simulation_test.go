@@ -224,7 +224,11 @@ func (p *process) GetSetIndex() (int, int) { return p.index, replicaCount }
 func (s *simulation) startView() { s.startViewAt(s.state.GetPosition(), true) }
 
 func (s *simulation) startViewAt(position uint64, acceptsConnections bool) {
-	p := s.startProcess(s.network.AddMachine(), len(s.views), false)
+	s.startViewOn(s.network.AddMachine(), position, acceptsConnections)
+}
+
+func (s *simulation) startViewOn(machine *simnet.Machine, position uint64, acceptsConnections bool) {
+	p := s.startProcess(machine, len(s.views), false)
 	s.views = append(s.views, p)
 	p.position.Store(position)
 	options := subscriber.Options{
@@ -304,8 +308,12 @@ func (b *backlog) addBatch(added batch.Verified) {
 
 // publishPages runs the busiest shard's load, and returns its positions.
 func (s *simulation) publishPages(duration time.Duration) (positions []uint64) {
+	return s.publishPagesOfSize(pageBytes, duration)
+}
+
+func (s *simulation) publishPagesOfSize(byteCount int, duration time.Duration) (positions []uint64) {
 	for range duration / pageInterval {
-		positions = append(positions, s.publishPage(pageBytes))
+		positions = append(positions, s.publishPage(byteCount))
 		time.Sleep(pageInterval)
 	}
 	return positions

@@ -2,6 +2,9 @@ package relay
 
 import "github.com/prometheus/client_golang/prometheus"
 
+// MismatchedFragmentsHelp describes feed.Statistics.MismatchedFragmentCount in the metrics of relays and views.
+const MismatchedFragmentsHelp = "Fragments that differ from their hash, or from the first encoding that arrived of the same entries."
+
 // NewCollectors returns the relay's Prometheus metrics.
 func (r *Relay) NewCollectors() []prometheus.Collector {
 	return []prometheus.Collector{
@@ -11,5 +14,7 @@ func (r *Relay) NewCollectors() []prometheus.Collector {
 			func() float64 { return float64(r.GetStatistics().SentBytes) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "chainlog_relay_redirects_total", Help: "Subscribers redirected to other relays."},
 			func() float64 { return float64(r.GetStatistics().RedirectCount) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "chainlog_relay_mismatched_fragments_total", Help: MismatchedFragmentsHelp},
+			func() float64 { return float64(r.GetStatistics().MismatchedFragmentCount) }),
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +43,23 @@ type Options struct {
 	EgressBytesPerSecond int64
 	// RetentionBytes limits the recent pages of each shard.
 	RetentionBytes int
+	// AdvertisedAddress is the result of ParseAdvertisedAddress.
+	AdvertisedAddress netip.AddrPort
+}
+
+// ParseAdvertisedAddress parses IP:PORT, :PORT or "". Replicas replace an omitted IP with the
+// one that the relay connects from, and the relay an omitted port with that of its listener.
+func ParseAdvertisedAddress(text string) (netip.AddrPort, error) {
+	if text == "" {
+		return netip.AddrPort{}, nil
+	}
+	host, portText, splitErr := net.SplitHostPort(text)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	ip, _ := netip.ParseAddr(host) // An invalid address is not global.
+	if splitErr != nil || portErr != nil || port == 0 || host != "" && !ip.IsGlobalUnicast() {
+		return netip.AddrPort{}, entry.Errorf(entry.CodeInvalidArgument, "the advertised address is %q; expected :PORT or IP:PORT, with a unicast IP that is neither loopback nor link-local", text)
+	}
+	return netip.AddrPortFrom(ip, uint16(port)), nil
 }
 
 // Relay passes on the pages and chunks that its process has verified, to keys
@@ -166,8 +185,9 @@ func (s *RelayedShard) AttachTo(ctx context.Context) context.Context {
 
 // GetOffer implements subscriber.Relay.
 func (s *RelayedShard) GetOffer() (*api.RelayOffer, *stripe.Table) {
+	advertised := s.relay.options.AdvertisedAddress
 	return &api.RelayOffer{
-		Port:           uint32(s.relay.listener.Addr().(*net.TCPAddr).Port),
+		Port: cmp.Or(uint32(advertised.Port()), uint32(s.relay.listener.Addr().(*net.TCPAddr).Port)), IpAddress: advertised.Addr().AsSlice(),
 		RetentionBytes: uint64(s.relay.options.RetentionBytes), EgressBytesPerSecond: uint64(s.relay.options.EgressBytesPerSecond),
 	}, &s.relay.tails.Stripes
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -37,8 +38,9 @@ func getPlacement(replica Replica) placement {
 type broadcaster struct {
 	feed        *Feed
 	memberCount atomic.Int64
-	// hasNewMembers wakes the goroutine that runs while there are members.
-	hasNewMembers wait.Signal
+	// membersChanged wakes the goroutine that runs while there are members.
+	membersChanged  wait.Signal
+	hasProbeResults atomic.Bool
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -46,7 +48,7 @@ type broadcaster struct {
 }
 
 func (b *broadcaster) initialize(feed *Feed) {
-	b.feed, b.hasNewMembers = feed, wait.NewSignal()
+	b.feed, b.membersChanged = feed, wait.NewSignal()
 	b.memberSet = memberSet{shard: feed.shard, budget: feed.server.budget, members: map[uint64]*member{}, machineMemberCounts: map[string]int{}}
 }
 
@@ -59,12 +61,21 @@ func (b *broadcaster) serveMember(ctx context.Context, conn *transport.Conn, req
 	defer cancel(nil)
 	joined := newMember(conn.Peer, request.RelayOffer, b.feed.getCounters().position+1, cancel)
 	joined.verifiedPosition.Store(max(request.FromPosition, 1) - 1)
+	joined.relay = b.feed.relays.acquireRelay(request, conn.Peer)
+	defer b.feed.relays.releaseRelay(joined.relay)
+	if joined.relay != nil {
+		defer joined.relay.setReportDelay(0)
+	}
+	if request.AnswersProbes {
+		joined.probes = make(chan *api.Relay, transport.MaxOpenProbes)
+	}
 	b.changeMembers(func() { b.memberSet.addMember(joined) })
 	defer b.changeMembers(func() { b.memberSet.removeMember(joined) })
+	b.startDueProbes()
 	go func() {
 		defer cancel(nil)
-		for report := new(api.TreeReport); conn.ReadMessage(transport.FrameTreeReport, report) == nil; report = new(api.TreeReport) {
-			joined.storeReport(report)
+		for err := error(nil); err == nil; {
+			err = b.readMemberFrame(conn, joined)
 		}
 	}()
 	for {
@@ -73,10 +84,65 @@ func (b *broadcaster) serveMember(ctx context.Context, conn *transport.Conn, req
 			if err := conn.WriteMessage(transport.FrameTreeAssignment, joined.assignment.Load()); err != nil {
 				return err
 			}
+		case relay := <-joined.probes:
+			if err := conn.WriteMessage(transport.FrameRelayProbe, &api.RelayProbe{Relay: relay}); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
+}
+
+func (b *broadcaster) readMemberFrame(conn *transport.Conn, sender *member) error {
+	frameType, payload, err := conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frameType == transport.FrameRelayProbe {
+		var probe api.RelayProbe
+		if err = transport.DecodeFrame(payload, &probe); err == nil && b.feed.relays.recordProbe(&probe, sender) {
+			b.hasProbeResults.Store(true)
+		}
+		return err
+	}
+	report := new(api.TreeReport)
+	if err := cmp.Or(transport.CheckFrameType(frameType, transport.FrameTreeReport), transport.DecodeFrame(payload, report)); err != nil {
+		return err
+	}
+	sender.storeReport(report)
+	b.feed.relays.recordFailures(report.UnreachableParents)
+	return nil
+}
+
+// maintainProbes applies the latest results to the trees of an idle feed, all in one reshape, and starts the due probes.
+func (b *broadcaster) maintainProbes() {
+	if b.hasProbeResults.Swap(false) {
+		b.membersChanged.Notify()
+	}
+	b.startDueProbes()
+}
+
+func (b *broadcaster) startDueProbes() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var probers []*member
+	for _, current := range b.memberSet.members {
+		if current.probes != nil && !current.isSilent {
+			probers = append(probers, current)
+		}
+	}
+	b.feed.relays.startDueProbes(probers)
+}
+
+// getSentCopyCount returns the egress of the stripes, in copies of the feed.
+func (b *broadcaster) getSentCopyCount() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isRunning {
+		return 0
+	}
+	return b.memberSet.sentCopyCount
 }
 
 func (b *broadcaster) changeMembers(change func()) {
@@ -84,7 +150,7 @@ func (b *broadcaster) changeMembers(change func()) {
 	defer b.mutex.Unlock()
 	change()
 	b.memberCount.Store(int64(len(b.memberSet.members)))
-	if b.hasNewMembers.Notify(); !b.isRunning {
+	if b.membersChanged.Notify(); !b.isRunning {
 		b.isRunning = true
 		go b.sendWhileMembersRemain(b.feed.getCounters().position + 1)
 	}
@@ -142,7 +208,7 @@ func (b *broadcaster) sendWhileMembersRemain(next uint64) {
 		isIdle = false
 		select {
 		case <-changed:
-		case <-b.hasNewMembers:
+		case <-b.membersChanged:
 		case <-idleTimer.C:
 			isIdle = true
 		}
@@ -159,6 +225,7 @@ func (b *broadcaster) updateTrees(trees []*tree, own placement, detector *stallD
 		detector.duePosition = 0
 		return b.memberSet.epoch
 	}
+	b.memberSet.updateReachabilities(sentPosition)
 	// Lone pages use no tree, and tell nothing about one.
 	if hasStripedPages {
 		if position, isDue := detector.getDuePosition(time.Now()); isDue {

@@ -49,6 +49,7 @@ type Feed struct {
 	cancel context.CancelCauseFunc
 
 	subscribers subscriberSet
+	relays      relayTable
 	batches     batchQueue
 	broadcaster broadcaster
 

@@ -178,13 +178,13 @@ func TestLateSubscriberIsRedirectedToARelayThatIsCatchingUpFarAhead(t *testing.T
 	const retainedRecordCount = 1024
 	for headPosition, isRedirected := range map[uint64]bool{3 * retainedRecordCount: false, 3 * catchUpLag: true} {
 		set, feed := subscriberSet{bytesPerSecond: peakBytesPerSecond}, counters{position: headPosition}
-		addStream := func(next uint64, relay *api.Relay) []*api.Relay {
+		addStream := func(next uint64, relay *offeredRelay) []*api.Relay {
 			stream := &pageStream{relay: relay, request: &api.TailRequest{FromPosition: 1, RelayOffer: &api.RelayOffer{RetentionBytes: retainedRecordCount << 10}}}
 			stream.next.Store(next)
 			set.addStream(stream)
 			return set.admitFullStream(stream, feed, peakBytesPerSecond)
 		}
-		addStream(3*retainedRecordCount, &api.Relay{Address: "127.0.0.1:1"})
+		addStream(3*retainedRecordCount, &offeredRelay{Relay: &api.Relay{Address: "127.0.0.1:1"}})
 		if relays := addStream(1, nil); (len(relays) > 0) != isRedirected {
 			t.Errorf("with the head at %d, the redirect names %v; expected a redirect: %t", headPosition, relays, isRedirected)
 		}

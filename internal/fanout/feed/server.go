@@ -54,6 +54,7 @@ func (s *Server) AddFeed(shard entry.ShardName, options Options) *Feed {
 	}
 	feed := &Feed{shard: shard, options: options, server: s}
 	feed.ctx, feed.cancel = context.WithCancelCause(context.Background())
+	feed.subscribers.measuredAt = time.Now()
 	feed.broadcaster.initialize(feed)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -83,6 +84,7 @@ func (s *Server) Run(ctx context.Context) {
 		for _, feed := range s.listFeeds() {
 			feed.dropPagesBefore(now.Add(-MaxPageAge))
 			feed.subscribers.measureRate(feed.getCounters().addedBytes, now.Sub(previous))
+			feed.broadcaster.maintainProbes()
 		}
 		s.Stripes.DropOldFragments()
 		previous = now
@@ -108,6 +110,7 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	feed.relays.recordFailures(request.UnreachableRelays)
 	defer context.AfterFunc(feed.ctx, cancel)()
 	switch {
 	case request.JoinsTrees:
@@ -123,15 +126,18 @@ func (s *Server) ServeTail(ctx context.Context, conn *transport.Conn, findFeed f
 // Statistics counts a server's work.
 type Statistics struct {
 	SubscriberCount int
-	// SentBytes and RedirectCount are totals since the server was created.
-	SentBytes, RedirectCount uint64
+	// UnreachableRelayCount counts, for each feed, the relays to which a reader has recently failed to connect.
+	UnreachableRelayCount int
+	// These are totals since the server was created.
+	SentBytes, RedirectCount, MismatchedFragmentCount uint64
 }
 
 // GetStatistics returns the server's counters.
 func (s *Server) GetStatistics() Statistics {
-	statistics := Statistics{SentBytes: s.sentBytes.Load(), RedirectCount: s.redirectCount.Load()}
+	statistics := Statistics{SentBytes: s.sentBytes.Load(), RedirectCount: s.redirectCount.Load(), MismatchedFragmentCount: s.Stripes.GetMismatchCount()}
 	for _, feed := range s.listFeeds() {
 		statistics.SubscriberCount += feed.subscribers.countStreams()
+		statistics.UnreachableRelayCount += len(feed.relays.listFailedAddresses())
 	}
 	return statistics
 }

@@ -6,6 +6,31 @@ import (
 	"time"
 )
 
+// updateReachabilities finds the silent members: those that have not reported position, the last one that was sent,
+// and have reported nothing else for reportTimeout.
+func (s *memberSet) updateReachabilities(position uint64) {
+	now := time.Now()
+	s.silentCount = 0
+	for _, current := range s.members {
+		if latest := current.busy.Load(); current.report.Load().GetNewestPosition() >= position {
+			current.reportDueSince = now
+		} else if latest != nil && latest.receivedAt.After(current.reportDueSince) {
+			current.reportDueSince = latest.receivedAt
+		}
+		isSilent, state := now.Sub(current.reportDueSince) > reportTimeout, relayReached
+		if isSilent {
+			s.silentCount++
+		}
+		if current.relay != nil {
+			current.relay.setReportDelay(now.Sub(current.reportDueSince))
+			state = current.relay.getReachability()
+		}
+		if isSilent != current.isSilent || state != current.reachability {
+			current.isSilent, current.reachability, s.needsReshape = isSilent, state, true
+		}
+	}
+}
+
 // penalizeStalledMembers penalizes both ends of each edge at which a stripe stops short of position, or only the parent if
 // most of its edges do. A member that has a penalty causes none, so that one faulty member cannot displace every relay.
 func (s *memberSet) penalizeStalledMembers(trees []*tree, position uint64) {

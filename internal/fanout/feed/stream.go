@@ -25,14 +25,15 @@ type pageStream struct {
 	// isLocal is set if the stream stays on this machine, and so takes nothing from the budget.
 	isLocal bool
 	// relay is set if the subscriber offered to relay.
-	relay *api.Relay
+	relay *offeredRelay
 
 	// next is the first position that is neither sent nor left to the stripes.
 	next   atomic.Uint64
 	isFull atomic.Bool
-	// isRedirected, and laggedAt, which is the subscriber's counters.laggedAt, belong to subscriberSet.mutex.
-	isRedirected bool
-	laggedAt     time.Time
+	// These belong to subscriberSet.mutex. laggedAt is the subscriber's counters.laggedAt.
+	admittedBytesPerSecond float64
+	isRedirected           bool
+	laggedAt               time.Time
 	// staleThrough is the last tombstone's page when the stream began to carry all pages.
 	staleThrough uint64
 }
@@ -43,8 +44,9 @@ func (f *Feed) servePages(ctx context.Context, conn *transport.Conn, request *ap
 	}
 	stream := &pageStream{
 		feed: f, conn: conn, request: request,
-		machine: IdentifyMachine(conn.Peer), isLocal: transport.IsLocalPeer(conn), relay: ResolveOffer(request.RelayOffer, conn.Peer),
+		machine: IdentifyMachine(conn.Peer), isLocal: transport.IsLocalPeer(conn), relay: f.relays.acquireRelay(request, conn.Peer),
 	}
+	defer f.relays.releaseRelay(stream.relay)
 	defer f.subscribers.addStream(stream)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -108,7 +110,8 @@ func (s *pageStream) sendUntilNextMode(ctx context.Context, mode *api.TailMode, 
 		// The first status precedes all pages, because the stream may be redirected instead.
 		hasPages := s.next.Load() <= position && !statusTime.IsZero()
 		var status *api.TailStatus
-		if hasGrown := position != statusPosition; time.Since(statusTime) >= interval || hasGrown && interval > transport.MinStatusInterval {
+		isBurst := hasPages && s.isFull.Load() && s.feed.subscribers.hasRateDoubled(s, current, s.feed.server.budget)
+		if hasGrown := position != statusPosition; time.Since(statusTime) >= interval || hasGrown && (interval > transport.MinStatusInterval || isBurst) {
 			if interval = min(2*interval, transport.MaxStatusInterval); hasGrown || interval == 0 {
 				interval = transport.MinStatusInterval
 			}

@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 const (
 	// minFullStreams is the number of streams of all pages that a feed serves, whatever the budget.
 	minFullStreams = 2
-	// maxRedirectChoices limits the relays that one redirect names.
-	maxRedirectChoices = 3
 	// catchUpLag is the number of records by which a subscriber trails when it counts as catching up.
 	catchUpLag = 8192
 	// burstBytesPerSecond is the rate that a quiet feed must be ready for, so many subscribers form their trees before any load.
@@ -29,12 +28,30 @@ type subscriberSet struct {
 	// bytesPerSecond is the rate at which the feed grows.
 	bytesPerSecond float64
 	measuredBytes  uint64
+	measuredAt     time.Time
 }
 
 func (s *subscriberSet) measureRate(addedBytes uint64, elapsed time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.bytesPerSecond, s.measuredBytes = float64(addedBytes-s.measuredBytes)/elapsed.Seconds(), addedBytes
+	s.measuredAt = time.Now()
+}
+
+// estimateRateLocked returns the feed's rate. With many subscribers it follows a burst at once, since
+// all pages to all of them would saturate the source before the next measurement.
+func (s *subscriberSet) estimateRateLocked(feed counters, budget float64) float64 {
+	if !s.needsStripesLocked(budget) || feed.addedBytes < s.measuredBytes {
+		return s.bytesPerSecond
+	}
+	return max(s.bytesPerSecond, float64(feed.addedBytes-s.measuredBytes)/max(time.Since(s.measuredAt), transport.MinStatusInterval).Seconds())
+}
+
+// hasRateDoubled reports whether stream must be admitted again before its next write.
+func (s *subscriberSet) hasRateDoubled(stream *pageStream, feed counters, budget float64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.estimateRateLocked(feed, budget) > 2*stream.admittedBytesPerSecond
 }
 
 func (s *subscriberSet) addStream(added *pageStream) (remove func()) {
@@ -68,8 +85,27 @@ func (s *subscriberSet) needsStripesLocked(budget float64) bool {
 	return count > minFullStreams && count*max(s.bytesPerSecond, burstBytesPerSecond) > budget && s.offeredBytesPerSecond >= count*peakBytesPerSecond/2
 }
 
+// countFullStreams counts the streams of all pages that leave this machine.
+func (s *subscriberSet) countFullStreams() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, stream := range s.streams {
+		if stream.isFull.Load() && !stream.isLocal {
+			count++
+		}
+	}
+	return count
+}
+
+// exceedsBudgetInBurst reports whether copyCount copies of the feed exceed budget, now or in a burst.
+func (s *subscriberSet) exceedsBudgetInBurst(copyCount, budget float64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return copyCount*max(s.bytesPerSecond, burstBytesPerSecond) > budget
+}
+
 // admitFullStream counts candidate as a stream of all pages and returns nil, or returns relays that
-// it should get them from, the best first.
+// it should get them from, the best first. Within the budget, it names only relays on candidate's machine.
 func (s *subscriberSet) admitFullStream(candidate *pageStream, feed counters, budget float64) (relays []*api.Relay) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -77,7 +113,6 @@ func (s *subscriberSet) admitFullStream(candidate *pageStream, feed counters, bu
 		candidate.isFull.Store(len(relays) == 0)
 		candidate.isRedirected = len(relays) > 0
 	}()
-	needsStripes := s.needsStripesLocked(budget)
 	// The subscriber chooses next, so a sum with it could overflow.
 	isCatchingUp := func(stream *pageStream) bool {
 		return stream.next.Load() < feed.position-min(feed.position, catchUpLag)
@@ -85,39 +120,51 @@ func (s *subscriberSet) admitFullStream(candidate *pageStream, feed counters, bu
 	if candidate.laggedAt = slices.MaxFunc([]time.Time{candidate.laggedAt, feed.laggedAt}, time.Time.Compare); isCatchingUp(candidate) {
 		candidate.laggedAt = time.Now()
 	}
-	getDemand := func(stream *pageStream) float64 {
-		if isCatchingUp(stream) {
-			return max(s.bytesPerSecond, peakBytesPerSecond)
-		}
-		if needsStripes {
-			return max(s.bytesPerSecond, burstBytesPerSecond)
-		}
-		return s.bytesPerSecond
-	}
-	// A redirect for a share of the budget below this is not worth the added hop.
-	const minRedirectShare = 1.0 / 16
-	demand, fullCount := getDemand(candidate), 0
-	if candidate.request.RefuseRedirect || candidate.isLocal || demand < budget*minRedirectShare {
+	bytesPerSecond := s.estimateRateLocked(feed, budget)
+	if candidate.admittedBytesPerSecond = bytesPerSecond; candidate.request.RefuseRedirect || candidate.isLocal {
 		return nil
 	}
-	var local, remote []*api.Relay
+	getDemand := func(stream *pageStream) float64 {
+		if isCatchingUp(stream) {
+			return max(bytesPerSecond, peakBytesPerSecond)
+		}
+		return bytesPerSecond
+	}
+	demand, fullCount := getDemand(candidate), 0
 	for _, other := range s.streams {
 		if other != candidate && other.isFull.Load() && !other.isLocal {
 			demand, fullCount = demand+getDemand(other), fullCount+1
 		}
-		switch {
-		case !s.canServe(other, candidate, feed):
+	}
+	// Within the budget, a redirect for a smaller share than this is not worth the added hop.
+	const minRedirectShare = 1.0 / 16
+	isOverBudget := demand > budget && fullCount >= minFullStreams
+	if !isOverBudget && getDemand(candidate) < budget*minRedirectShare {
+		return nil
+	}
+	var local, reached, unconfirmed []*api.Relay
+	for _, other := range s.streams {
+		if !s.canServe(other, candidate, feed) {
+			continue
+		}
+		switch state := other.relay.getReachability(); {
+		case state > relayUnknown:
 		case other.machine == candidate.machine:
-			local = append(local, other.relay)
-		case !other.isLocal:
-			remote = append(remote, other.relay)
+			local = append(local, other.relay.Relay)
+		case other.isLocal || !isOverBudget:
+		case state == relayReached && !other.relay.isReportLate():
+			reached = append(reached, other.relay.Relay)
+		default:
+			unconfirmed = append(unconfirmed, other.relay.Relay)
 		}
 	}
-	if relays = local; demand > budget && fullCount >= minFullStreams {
-		rand.Shuffle(len(remote), func(i, j int) { remote[i], remote[j] = remote[j], remote[i] })
-		relays = append(relays, remote...)
+	remote := reached
+	if len(remote) == 0 {
+		remote = unconfirmed
 	}
-	return relays[:min(len(relays), maxRedirectChoices)]
+	rand.Shuffle(len(remote), func(i, j int) { remote[i], remote[j] = remote[j], remote[i] })
+	relays = slices.Concat(local, remote)
+	return relays[:min(len(relays), transport.MaxRedirectRelays)]
 }
 
 // canServe estimates whether the subscriber of holder is a relay that keeps candidate's next position.

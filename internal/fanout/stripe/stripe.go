@@ -126,7 +126,19 @@ type Table struct {
 	// buffers maps a Key to its *Buffer.
 	buffers sync.Map
 	changed wait.Event
+
+	mismatchCount atomic.Uint64
 }
+
+// CountMismatch counts a received fragment that cannot be combined with the others of its page. On a nil Table it does nothing.
+func (t *Table) CountMismatch() {
+	if t != nil {
+		t.mismatchCount.Add(1)
+	}
+}
+
+// GetMismatchCount returns the number of calls of CountMismatch.
+func (t *Table) GetMismatchCount() uint64 { return t.mismatchCount.Load() }
 
 // AddBuffer serves buffer until remove is called. On a nil Table it does nothing.
 func (t *Table) AddBuffer(key Key, buffer *Buffer) (remove func()) {

@@ -13,7 +13,7 @@ import (
 // pageAssembly is the state of one descriptor.
 type pageAssembly struct {
 	descriptor string
-	first      uint64
+	key        code.PageKey
 	isComplete bool
 	// byteCount is the memory that the stripeReceiver has counted for it.
 	byteCount int

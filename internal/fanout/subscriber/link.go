@@ -28,7 +28,7 @@ func (r *stripeReceiver) getNextPosition(node *treeNode) uint64 {
 	if len(r.order) > 0 && node.buffer.HasChildren() {
 		// The children may lack the latest pages, which this Subscriber has from other stripes or its stream.
 		// Any earlier ones would flood the subtree.
-		latest := max(r.order[max(0, len(r.order)-maxChildLag)].first, state.earlierPositions[0]+1)
+		latest := max(r.order[max(0, len(r.order)-maxChildLag)].key.First, state.earlierPositions[0]+1)
 		return min(from, max(node.nextBufferedPosition.Load(), latest))
 	}
 	return from

@@ -9,6 +9,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -18,7 +19,7 @@ const (
 	maxRedirectCount = 16
 	// maxFailedRelays bounds the relays that a Subscriber remembers as failed.
 	maxFailedRelays = 32
-	// maxTimeoutShift bounds the doubling of the silence timeout on a slow network or machine.
+	// maxTimeoutShift bounds the doubling of the silence timeout, which follows each timeout of a replica.
 	maxTimeoutShift = 4
 	// failureMemory is how long a failure counts towards a backoff.
 	failureMemory = 10 * time.Second
@@ -42,10 +43,12 @@ const (
 // sourceSelector is the goroutine that keeps a stream of pages open. It owns its fields.
 type sourceSelector struct {
 	*Subscriber
-	// relays are tried before any replica, in order.
+	// relays are tried before any replica, the preferred one first.
 	relays       []Source
 	relayKind    sourceKind
 	failedRelays []string
+	// unreachableRelays are those to which no connection succeeded since the last request to a replica.
+	unreachableRelays []*api.Relay
 	// failureTimes holds when each replica last failed. The one that failed longest ago is next.
 	failureTimes map[string]time.Time
 	attempts
@@ -66,9 +69,9 @@ func (s *sourceSelector) readSources() {
 			s.cancel(err)
 			return
 		}
-		source, kind := s.chooseSource(replicas)
+		source, kind, conn := s.chooseSource(replicas)
 		startTime, startPosition := time.Now(), s.verifiedPosition.Load()
-		err = s.readSource(source, kind)
+		err = s.readSource(source, kind, conn)
 		if s.verifiedPosition.Load() > startPosition || time.Since(startTime) > failureMemory {
 			s.attempts, s.relays = attempts{}, nil
 		}
@@ -87,27 +90,44 @@ func (s *sourceSelector) readSources() {
 	}
 }
 
-func (s *sourceSelector) chooseSource(replicas []Source) (Source, sourceKind) {
-	if len(s.relays) > 0 {
-		relay := s.relays[0]
-		s.relays = s.relays[1:]
-		return relay, s.relayKind
+// chooseSource returns the best relay that accepts a connection, with that connection, or else a replica and nil.
+func (s *sourceSelector) chooseSource(replicas []Source) (Source, sourceKind, *transport.Conn) {
+	var chosen dialResult
+	results := s.dialRelays(s.relays, getDialTimeout(s.getTimeoutShift()))
+	s.relays = nil
+	for _, result := range results {
+		switch {
+		case result.err != nil:
+			s.unreachableRelays = append(s.unreachableRelays, result.source.describeRelay())
+			s.handleFailure(result.source, s.relayKind, result.err, len(replicas))
+		case chosen.conn == nil:
+			chosen = result
+		default:
+			result.conn.Close()
+			s.relays = append(s.relays, result.source)
+		}
 	}
-	return slices.MinFunc(replicas, func(a, b Source) int { return s.failureTimes[a.Name].Compare(s.failureTimes[b.Name]) }), replicaSource
+	if chosen.conn != nil {
+		return chosen.source, s.relayKind, chosen.conn
+	}
+	return slices.MinFunc(replicas, func(a, b Source) int { return s.failureTimes[a.Name].Compare(s.failureTimes[b.Name]) }), replicaSource, nil
 }
 
-// readSource queues the pages of one connection, and returns why it ended.
-func (s *sourceSelector) readSource(source Source, kind sourceKind) error {
+func (s *sourceSelector) getTimeoutShift() int { return min(s.timeoutCount, maxTimeoutShift) }
+
+// readSource queues the pages of one connection, and returns why it ended. conn may be nil.
+func (s *sourceSelector) readSource(source Source, kind sourceKind, conn *transport.Conn) error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	stream := &pageStream{Subscriber: s.Subscriber, sender: sender{source.Name, cancel}, kind: kind, timeoutShift: min(s.timeoutCount, maxTimeoutShift)}
+	stream := &pageStream{Subscriber: s.Subscriber, sender: sender{source.Name, cancel}, kind: kind, timeoutShift: s.getTimeoutShift(), conn: conn}
 	// Publishing the stream before it reads the queue's position lets RejectPage restart it.
 	s.stream.Store(stream)
 	defer s.stream.Store(nil)
 	s.lag.changed.Fire()
-	cancel(stream.readFrames(ctx, source, &api.TailRequest{
-		RelayOffer: s.options.Offer, FailedRelays: s.failedRelays,
-		RefuseRedirect: s.options.IsPinned || s.redirectCount >= maxRedirectCount-1 && kind == replicaSource,
-	}))
+	request := &api.TailRequest{RelayOffer: s.options.Offer, FailedRelays: s.failedRelays, UnreachableRelays: s.unreachableRelays}
+	if kind == replicaSource {
+		request.RefuseRedirect, s.unreachableRelays = s.options.IsPinned || s.redirectCount >= maxRedirectCount-1, nil
+	}
+	cancel(stream.readFrames(ctx, source, request))
 	return context.Cause(ctx)
 }
 
@@ -116,15 +136,14 @@ func (s *sourceSelector) handleFailure(source Source, kind sourceKind, err error
 	if !errors.Is(err, errRejected) {
 		s.reportFailure(source.Name, failure)
 	}
-	if failure.Code == entry.CodeTimeout {
-		s.timeoutCount++
-	}
 	if kind != replicaSource {
 		s.failedRelays = append(s.failedRelays[max(0, len(s.failedRelays)+1-maxFailedRelays):], source.Name)
 		s.redirectCount++
 		return
 	}
 	switch failure.Code {
+	case entry.CodeTimeout:
+		s.timeoutCount++
 	case entry.CodePermissionDenied, entry.CodeUnauthenticated, entry.CodeNetworkNotAllowed, entry.CodeWrongCountry:
 		if !slices.Contains(s.refusingReplicas, source.Name) {
 			s.refusingReplicas = append(s.refusingReplicas, source.Name)

@@ -18,8 +18,6 @@ const (
 	statusIntervalsPerTimeout = 4
 	// admissionTimeout bounds the wait for a stream's first frame, which follows the source's permission check.
 	admissionTimeout = 2 * time.Second
-	// maxRedirectRelays bounds the relays that are taken from one redirect.
-	maxRedirectRelays = 4
 )
 
 // redirectError ends a stream whose source has named relays to use instead.
@@ -46,20 +44,27 @@ type pageStream struct {
 	nextPosition atomic.Uint64
 }
 
-func (s *pageStream) getSilenceTimeout(statusInterval time.Duration) time.Duration {
-	return statusIntervalsPerTimeout * min(max(statusInterval, transport.MinStatusInterval<<s.timeoutShift), transport.MaxStatusInterval)
+func getSilenceTimeout(statusInterval time.Duration, timeoutShift int) time.Duration {
+	return statusIntervalsPerTimeout * min(max(statusInterval, transport.MinStatusInterval<<timeoutShift), transport.MaxStatusInterval)
 }
 
-// readFrames returns only with an error.
+func getDialTimeout(timeoutShift int) time.Duration { return 2 * getSilenceTimeout(0, timeoutShift) }
+
+// readFrames dials source unless s.conn is set. It returns only with an error.
 func (s *pageStream) readFrames(ctx context.Context, source Source, request *api.TailRequest) (err error) {
 	request.FromPosition, request.ReceivesStripes = s.queue.getState().position+1, s.kind == replicaSource && s.stripes.isDelivering.Load()
 	if !request.ReceivesStripes {
 		s.nextPosition.Store(request.FromPosition)
 	}
-	if s.conn, err = s.openStream(ctx, source, 2*s.getSilenceTimeout(0), request); err != nil {
+	if s.conn == nil {
+		if s.conn, err = s.dialSource(ctx, source, getDialTimeout(s.timeoutShift)); err != nil {
+			return err
+		}
+	}
+	if err := s.sendRequest(ctx, s.conn, request); err != nil {
 		return err
 	}
-	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(s.getSilenceTimeout(0), admissionTimeout)}
+	s.idle = &idleTimeoutConn{Conn: s.conn.Conn, timeout: max(getSilenceTimeout(0, s.timeoutShift), admissionTimeout)}
 	s.conn.Conn = s.idle
 	s.conn.ObserveReads(s.recordRead)
 	s.isConnected.Store(true)
@@ -108,7 +113,7 @@ func (s *pageStream) readFrame() error {
 			return entry.Errorf(entry.CodePositionNotReached, "source %s is at position %d of shard %s, expected at least %d", s.name, status.Position, s.options.Shard, minPosition)
 		}
 		interval := time.Duration(status.IntervalMilliseconds) * time.Millisecond
-		s.idle.timeout = s.getSilenceTimeout(interval)
+		s.idle.timeout = getSilenceTimeout(interval, s.timeoutShift)
 		s.stripes.announcePosition(status.Position)
 		s.stripes.startDeliveryIfReady(interval > transport.MinStatusInterval)
 		s.handleAdvice(status.AdvisesStripes)
@@ -149,7 +154,7 @@ func (s *pageStream) handleRedirect(payload []byte) error {
 	s.handleAdvice(message.AdvisesStripes)
 	var redirect redirectError
 	for _, relay := range message.Relays {
-		if source, isValid := newRelaySource(relay); isValid && len(redirect.relays) < maxRedirectRelays {
+		if source, isValid := newRelaySource(relay); isValid && len(redirect.relays) < transport.MaxRedirectRelays {
 			redirect.relays = append(redirect.relays, source)
 		}
 	}

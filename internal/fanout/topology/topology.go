@@ -19,6 +19,8 @@ type Member struct {
 	// Rank orders the candidates for relaying, the lowest first. Tiebreak decides among equals.
 	Rank     int
 	Tiebreak uint64
+	// IsSilent marks a member that is probably gone. It keeps a parent, but feeds no other machine and uses no capacity.
+	IsSilent bool
 }
 
 // Tree has one edge into each machine. The zero value is empty.
@@ -34,6 +36,8 @@ type Tree struct {
 func (t Tree) Rebuild(members []Member, rootCount int) Tree {
 	next := Tree{Parents: make(map[uint64]uint64, len(members))}
 	receivers := next.attachLocalMembers(t.sortCandidates(members))
+	silent := slices.DeleteFunc(slices.Clone(receivers), func(member Member) bool { return !member.IsSilent })
+	receivers = slices.DeleteFunc(receivers, func(member Member) bool { return member.IsSilent })
 	relayCount := 0
 	for capacity := rootCount; capacity < len(receivers) && receivers[relayCount].Capacity > 0; relayCount++ {
 		capacity += receivers[relayCount].Capacity
@@ -67,6 +71,13 @@ func (t Tree) Rebuild(members []Member, rootCount int) Tree {
 	}
 	for _, id := range detached {
 		attachToShallowest(id)
+	}
+	for index, leaf := range silent {
+		if next.Parents[leaf.ID] = Source; slices.Contains(next.relays, t.Parents[leaf.ID]) {
+			next.Parents[leaf.ID] = t.Parents[leaf.ID]
+		} else if len(next.relays) > 0 {
+			next.Parents[leaf.ID] = next.relays[index%len(next.relays)]
+		}
 	}
 	return next
 }

@@ -71,3 +71,20 @@ func TestTreeIsShallowAndADepartureMovesFewEdges(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentMembersKeepAParentButNeitherRelayNorUseCapacity(t *testing.T) {
+	var members []Member
+	for id := range uint64(10) {
+		members = append(members, Member{ID: id + 1, Machine: fmt.Sprint(id), Capacity: 3})
+	}
+	tree := Tree{}.Rebuild(members, 1)
+	for index := range members {
+		members[index].IsSilent = index < 6
+	}
+	tree = tree.Rebuild(members, 1)
+	for _, member := range members {
+		if expected := map[bool]uint64{true: Source, false: 7}[member.ID == 7]; tree.Parents[member.ID] != expected {
+			t.Errorf("member %d has parent %d, expected %d", member.ID, tree.Parents[member.ID], expected)
+		}
+	}
+}

@@ -3368,8 +3368,10 @@ func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
 // RelayOffer tells a source that the caller will serve what it receives to others.
 type RelayOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The port on which the caller listens, at the IP address that it connects from.
+	// The port at which other readers reach the caller.
 	Port uint32 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	// The IP address of that port, in 4 or 16 bytes. Empty selects the one that the caller connects from.
+	IpAddress []byte `protobuf:"bytes,5,opt,name=ip_address,json=ipAddress,proto3" json:"ip_address,omitempty"`
 	// The bytes of recent pages that it keeps.
 	RetentionBytes uint64 `protobuf:"varint,2,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
 	// What it may send of one shard.
@@ -3413,6 +3415,13 @@ func (x *RelayOffer) GetPort() uint32 {
 		return x.Port
 	}
 	return 0
+}
+
+func (x *RelayOffer) GetIpAddress() []byte {
+	if x != nil {
+		return x.IpAddress
+	}
+	return nil
 }
 
 func (x *RelayOffer) GetRetentionBytes() uint64 {
@@ -3768,10 +3777,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
 	"\fmin_position\x18\x04 \x01(\x04R\vminPosition\"\x1d\n" +
-	"\x1bCheckReadPermissionResponse\"\x86\x01\n" +
+	"\x1bCheckReadPermissionResponse\"\xa5\x01\n" +
 	"\n" +
 	"RelayOffer\x12\x12\n" +
-	"\x04port\x18\x01 \x01(\rR\x04port\x12'\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1d\n" +
+	"\n" +
+	"ip_address\x18\x05 \x01(\fR\tipAddress\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x125\n" +
 	"\x17egress_bytes_per_second\x18\x04 \x01(\x04R\x14egressBytesPerSecondJ\x04\b\x03\x10\x04\"@\n" +
 	"\x05Relay\x12\x18\n" +

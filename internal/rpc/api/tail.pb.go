@@ -41,7 +41,11 @@ type TailRequest struct {
 	// and from_position follows the member's last verified position.
 	JoinsTrees bool `protobuf:"varint,8,opt,name=joins_trees,json=joinsTrees,proto3" json:"joins_trees,omitempty"`
 	// Receive this tree's fragments instead, from the parent that a TreeAssignment names.
-	TreeId        uint64 `protobuf:"fixed64,9,opt,name=tree_id,json=treeId,proto3" json:"tree_id,omitempty"`
+	TreeId uint64 `protobuf:"fixed64,9,opt,name=tree_id,json=treeId,proto3" json:"tree_id,omitempty"`
+	// The failed relays to which the subscriber could not connect.
+	UnreachableRelays []*Relay `protobuf:"bytes,10,rep,name=unreachable_relays,json=unreachableRelays,proto3" json:"unreachable_relays,omitempty"`
+	// As a member, the subscriber answers RelayProbe frames.
+	AnswersProbes bool `protobuf:"varint,11,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +141,20 @@ func (x *TailRequest) GetTreeId() uint64 {
 		return x.TreeId
 	}
 	return 0
+}
+
+func (x *TailRequest) GetUnreachableRelays() []*Relay {
+	if x != nil {
+		return x.UnreachableRelays
+	}
+	return nil
+}
+
+func (x *TailRequest) GetAnswersProbes() bool {
+	if x != nil {
+		return x.AnswersProbes
+	}
+	return false
 }
 
 // TailStatus opens a stream of pages, and is repeated.
@@ -257,7 +275,7 @@ func (x *TailMode) GetReceivesStripes() bool {
 	return false
 }
 
-// TailRedirect sends a subscriber to relays, to be tried in order.
+// TailRedirect sends a subscriber to relays, the preferred one first.
 type TailRedirect struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Relays         []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
@@ -371,7 +389,9 @@ type TreeEdges struct {
 	Parent   *Relay       `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	Children []*TreeChild `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
 	// The index of the fragments that the tree carries.
-	Stripe        uint32 `protobuf:"varint,4,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	Stripe uint32 `protobuf:"varint,4,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// The member has no parent, because the tree has no relay. Only one with answers_probes gets this.
+	IsDetached    bool `protobuf:"varint,5,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +452,13 @@ func (x *TreeEdges) GetStripe() uint32 {
 		return x.Stripe
 	}
 	return 0
+}
+
+func (x *TreeEdges) GetIsDetached() bool {
+	if x != nil {
+		return x.IsDetached
+	}
+	return false
 }
 
 type TreeChild struct {
@@ -500,8 +527,10 @@ type TreeReport struct {
 	NewestPosition uint64 `protobuf:"varint,4,opt,name=newest_position,json=newestPosition,proto3" json:"newest_position,omitempty"`
 	// The last position that it has verified. A replica does not stripe what most machines have.
 	VerifiedPosition uint64 `protobuf:"varint,5,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The parents to which its latest attempt to connect failed.
+	UnreachableParents []*Relay `protobuf:"bytes,6,rep,name=unreachable_parents,json=unreachableParents,proto3" json:"unreachable_parents,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TreeReport) Reset() {
@@ -569,6 +598,66 @@ func (x *TreeReport) GetVerifiedPosition() uint64 {
 	return 0
 }
 
+func (x *TreeReport) GetUnreachableParents() []*Relay {
+	if x != nil {
+		return x.UnreachableParents
+	}
+	return nil
+}
+
+// RelayProbe asks a member to connect to a relay. The member returns it with the result.
+type RelayProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Relay         *Relay                 `protobuf:"bytes,1,opt,name=relay,proto3" json:"relay,omitempty"`
+	IsReached     bool                   `protobuf:"varint,2,opt,name=is_reached,json=isReached,proto3" json:"is_reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayProbe) Reset() {
+	*x = RelayProbe{}
+	mi := &file_chainlog_v1_tail_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayProbe) ProtoMessage() {}
+
+func (x *RelayProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_tail_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayProbe.ProtoReflect.Descriptor instead.
+func (*RelayProbe) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_tail_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RelayProbe) GetRelay() *Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+func (x *RelayProbe) GetIsReached() bool {
+	if x != nil {
+		return x.IsReached
+	}
+	return false
+}
+
 // StripeDemand pauses a stream of fragments, or resumes it at from_position.
 type StripeDemand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +669,7 @@ type StripeDemand struct {
 
 func (x *StripeDemand) Reset() {
 	*x = StripeDemand{}
-	mi := &file_chainlog_v1_tail_proto_msgTypes[8]
+	mi := &file_chainlog_v1_tail_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +681,7 @@ func (x *StripeDemand) String() string {
 func (*StripeDemand) ProtoMessage() {}
 
 func (x *StripeDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_tail_proto_msgTypes[8]
+	mi := &file_chainlog_v1_tail_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +694,7 @@ func (x *StripeDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeDemand.ProtoReflect.Descriptor instead.
 func (*StripeDemand) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_tail_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_tail_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StripeDemand) GetIsPaused() bool {
@@ -626,7 +715,7 @@ var File_chainlog_v1_tail_proto protoreflect.FileDescriptor
 
 const file_chainlog_v1_tail_proto_rawDesc = "" +
 	"\n" +
-	"\x16chainlog/v1/tail.proto\x12\vchainlog.v1\x1a\x15chainlog/v1/log.proto\"\xd1\x02\n" +
+	"\x16chainlog/v1/tail.proto\x12\vchainlog.v1\x1a\x15chainlog/v1/log.proto\"\xbb\x03\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPosition\x12\x1a\n" +
@@ -638,7 +727,10 @@ const file_chainlog_v1_tail_proto_rawDesc = "" +
 	"\x10receives_stripes\x18\a \x01(\bR\x0freceivesStripes\x12\x1f\n" +
 	"\vjoins_trees\x18\b \x01(\bR\n" +
 	"joinsTrees\x12\x17\n" +
-	"\atree_id\x18\t \x01(\x06R\x06treeId\"\x86\x01\n" +
+	"\atree_id\x18\t \x01(\x06R\x06treeId\x12A\n" +
+	"\x12unreachable_relays\x18\n" +
+	" \x03(\v2\x12.chainlog.v1.RelayR\x11unreachableRelays\x12%\n" +
+	"\x0eanswers_probes\x18\v \x01(\bR\ranswersProbes\"\x86\x01\n" +
 	"\n" +
 	"TailStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x123\n" +
@@ -652,23 +744,31 @@ const file_chainlog_v1_tail_proto_rawDesc = "" +
 	"\x0fadvises_stripes\x18\x02 \x01(\bR\x0eadvisesStripes\"T\n" +
 	"\x0eTreeAssignment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
-	"\x05trees\x18\x02 \x03(\v2\x16.chainlog.v1.TreeEdgesR\x05trees\"\x9c\x01\n" +
+	"\x05trees\x18\x02 \x03(\v2\x16.chainlog.v1.TreeEdgesR\x05trees\"\xbd\x01\n" +
 	"\tTreeEdges\x12\x17\n" +
 	"\atree_id\x18\x01 \x01(\x06R\x06treeId\x12*\n" +
 	"\x06parent\x18\x02 \x01(\v2\x12.chainlog.v1.RelayR\x06parent\x122\n" +
 	"\bchildren\x18\x03 \x03(\v2\x16.chainlog.v1.TreeChildR\bchildren\x12\x16\n" +
-	"\x06stripe\x18\x04 \x01(\rR\x06stripe\"Q\n" +
+	"\x06stripe\x18\x04 \x01(\rR\x06stripe\x12\x1f\n" +
+	"\vis_detached\x18\x05 \x01(\bR\n" +
+	"isDetached\"Q\n" +
 	"\tTreeChild\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +
-	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\xd6\x01\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\x9b\x02\n" +
 	"\n" +
 	"TreeReport\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12+\n" +
 	"\x11busy_microseconds\x18\x02 \x01(\x04R\x10busyMicroseconds\x12'\n" +
 	"\x0frelayed_stripes\x18\x03 \x01(\x04R\x0erelayedStripes\x12'\n" +
 	"\x0fnewest_position\x18\x04 \x01(\x04R\x0enewestPosition\x12+\n" +
-	"\x11verified_position\x18\x05 \x01(\x04R\x10verifiedPosition\"P\n" +
+	"\x11verified_position\x18\x05 \x01(\x04R\x10verifiedPosition\x12C\n" +
+	"\x13unreachable_parents\x18\x06 \x03(\v2\x12.chainlog.v1.RelayR\x12unreachableParents\"U\n" +
+	"\n" +
+	"RelayProbe\x12(\n" +
+	"\x05relay\x18\x01 \x01(\v2\x12.chainlog.v1.RelayR\x05relay\x12\x1d\n" +
+	"\n" +
+	"is_reached\x18\x02 \x01(\bR\tisReached\"P\n" +
 	"\fStripeDemand\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12#\n" +
 	"\rfrom_position\x18\x02 \x01(\x04R\ffromPositionB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
@@ -685,7 +785,7 @@ func file_chainlog_v1_tail_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_tail_proto_rawDescData
 }
 
-var file_chainlog_v1_tail_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_chainlog_v1_tail_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_chainlog_v1_tail_proto_goTypes = []any{
 	(*TailRequest)(nil),    // 0: chainlog.v1.TailRequest
 	(*TailStatus)(nil),     // 1: chainlog.v1.TailStatus
@@ -695,21 +795,25 @@ var file_chainlog_v1_tail_proto_goTypes = []any{
 	(*TreeEdges)(nil),      // 5: chainlog.v1.TreeEdges
 	(*TreeChild)(nil),      // 6: chainlog.v1.TreeChild
 	(*TreeReport)(nil),     // 7: chainlog.v1.TreeReport
-	(*StripeDemand)(nil),   // 8: chainlog.v1.StripeDemand
-	(*RelayOffer)(nil),     // 9: chainlog.v1.RelayOffer
-	(*Relay)(nil),          // 10: chainlog.v1.Relay
+	(*RelayProbe)(nil),     // 8: chainlog.v1.RelayProbe
+	(*StripeDemand)(nil),   // 9: chainlog.v1.StripeDemand
+	(*RelayOffer)(nil),     // 10: chainlog.v1.RelayOffer
+	(*Relay)(nil),          // 11: chainlog.v1.Relay
 }
 var file_chainlog_v1_tail_proto_depIdxs = []int32{
-	9,  // 0: chainlog.v1.TailRequest.relay_offer:type_name -> chainlog.v1.RelayOffer
-	10, // 1: chainlog.v1.TailRedirect.relays:type_name -> chainlog.v1.Relay
-	5,  // 2: chainlog.v1.TreeAssignment.trees:type_name -> chainlog.v1.TreeEdges
-	10, // 3: chainlog.v1.TreeEdges.parent:type_name -> chainlog.v1.Relay
-	6,  // 4: chainlog.v1.TreeEdges.children:type_name -> chainlog.v1.TreeChild
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 0: chainlog.v1.TailRequest.relay_offer:type_name -> chainlog.v1.RelayOffer
+	11, // 1: chainlog.v1.TailRequest.unreachable_relays:type_name -> chainlog.v1.Relay
+	11, // 2: chainlog.v1.TailRedirect.relays:type_name -> chainlog.v1.Relay
+	5,  // 3: chainlog.v1.TreeAssignment.trees:type_name -> chainlog.v1.TreeEdges
+	11, // 4: chainlog.v1.TreeEdges.parent:type_name -> chainlog.v1.Relay
+	6,  // 5: chainlog.v1.TreeEdges.children:type_name -> chainlog.v1.TreeChild
+	11, // 6: chainlog.v1.TreeReport.unreachable_parents:type_name -> chainlog.v1.Relay
+	11, // 7: chainlog.v1.RelayProbe.relay:type_name -> chainlog.v1.Relay
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_tail_proto_init() }
@@ -724,7 +828,7 @@ func file_chainlog_v1_tail_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_tail_proto_rawDesc), len(file_chainlog_v1_tail_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,8 +40,9 @@ const (
 	FrameTreeReport     FrameType = 10
 	FrameStripeDemand   FrameType = 11
 	// FrameFragment has the encoding of package fanout/code.
-	FrameFragment FrameType = 12
-	FramePeerBase FrameType = 32
+	FrameFragment   FrameType = 12
+	FrameRelayProbe FrameType = 13
+	FramePeerBase   FrameType = 32
 
 	// compressedFlag in the type byte marks a payload that is an S2 block.
 	compressedFlag FrameType = 0x80

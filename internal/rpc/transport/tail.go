@@ -18,6 +18,12 @@ const (
 // TreeReportInterval is the time between the TreeReport frames of a member that receives fragments.
 const TreeReportInterval = 250 * time.Millisecond
 
+// MaxRedirectRelays limits the relays of one redirect, which the subscriber dials at once.
+const MaxRedirectRelays = 4
+
+// MaxOpenProbes limits the probes that a member runs for one replica. It ignores further ones.
+const MaxOpenProbes = 64
+
 // GetLastPosition returns the last position that page declares.
 func GetLastPosition(page *api.Page) uint64 { return page.FirstPosition + uint64(page.RecordCount) - 1 }
 

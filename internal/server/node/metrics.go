@@ -128,6 +128,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	out.emitCounter("wal_syncs_total", "Syncs of the write-ahead log.", float64(log.SyncCount))
 	out.emitCounter("wal_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", log.SyncDuration.Seconds())
 	out.emitGauge("tail_subscribers", "Open tail streams.", float64(tails.SubscriberCount))
+	out.emitGauge("tail_unreachable_relays", "Relays to which a reader has recently failed to connect, counted for each shard.", float64(tails.UnreachableRelayCount))
 	out.emitCounter("tail_sent_bytes_total", "Bytes sent on tail streams.", float64(tails.SentBytes))
 	out.emitCounter("tail_redirects_total", "Subscribers redirected to relays.", float64(tails.RedirectCount))
 	out.emitCounter("snapshot_sent_bytes_total", "Bytes of snapshot chunks sent.", float64(n.snapshots.GetSentBytes()))

@@ -58,6 +58,8 @@ type link struct {
 	busyUntil      time.Time
 	// partitionedUntil is when the link next delivers anything.
 	partitionedUntil time.Time
+	// dropsDials makes new connections in this direction hang.
+	dropsDials bool
 }
 
 // AddMachine returns a new machine, which refuses connections until Listen is called.
@@ -84,8 +86,12 @@ func (m *Machine) Dial(ctx context.Context, address netip.Addr) (net.Conn, error
 	bytes := address.As4()
 	target := m.network.machines[int(bytes[2])<<8|int(bytes[3])]
 	partitionDelay := max(0, time.Until(m.getLink(target).partitionedUntil))
-	addedRoundTrip := 2 * (m.getLink(target).delay - linkDelay)
+	addedRoundTrip, dropsDials := 2*(m.getLink(target).delay-linkDelay), m.getLink(target).dropsDials
 	m.network.mutex.Unlock()
+	if dropsDials {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if !wait.Sleep(ctx, partitionDelay+handshakeTime+addedRoundTrip) {
 		return nil, ctx.Err()
 	}
@@ -137,6 +143,13 @@ func (m *Machine) Partition(other *Machine, duration time.Duration) {
 	defer m.network.mutex.Unlock()
 	endTime := time.Now().Add(duration)
 	m.getLink(other).partitionedUntil, other.getLink(m).partitionedUntil = endTime, endTime
+}
+
+// SetDropsDials sets whether a firewall discards m's attempts to connect to target. Open connections are unaffected.
+func (m *Machine) SetDropsDials(target *Machine, dropsDials bool) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.getLink(target).dropsDials = dropsDials
 }
 
 // DelayConnections is Partition for only the present connections, as in TCP's retransmission backoff.
