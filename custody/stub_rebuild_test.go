@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
@@ -23,6 +24,8 @@ func TestShipmentsWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 		}
 		writer.AppendEvent("customs_hold", "https://brand.example"+path+"1", `{}`)
 		position := writer.AppendEvent("scanned", "https://brand.example"+path+"1", `{}`)
+		alias := spelling.NewAlias(source.Log.ID, "https://brand.example"+path+"1")
+		writer.AppendEvent(alias.Type, string(alias.Key), string(alias.Payload))
 		attesters := []*logtest.Writer{source.Log.AddWriter("first", entry.PermissionAttest), source.Log.AddWriter("second", entry.PermissionAttest)}
 		source.Log.AdvanceClock(2 * day)
 		checkpoint := source.Log.AppendCheckpoint()
@@ -42,8 +45,8 @@ func TestShipmentsWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 		// The stub has this key's hold.
 		_, _, err := GetShipment(t.Context(), v, viewtest.Shard, "https://id.gs1.org"+path+"1", 0)
 		testutil.RequireCode(t, err, entry.CodeNotReady)
-		// As at feature level 1, no complete postings show that the stub is another shipment's.
-		_, _, err = GetShipment(t.Context(), v, viewtest.Shard, "https://id.gs1.org"+path+"2", 0)
-		testutil.ExpectFailure(t, "is reducing again after an erasure", err)
+		if shipment, _, err := GetShipment(t.Context(), v, viewtest.Shard, "https://id.gs1.org"+path+"2", 0); err != nil || shipment.Holder != "carrier" {
+			t.Errorf("GetShipment of another GS1 identifier = %+v, %v; expected the holder carrier", shipment, err)
+		}
 	})
 }
