@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // HistoryEvent is the event at Index of a proved record, which has its Subject and Issuers.
@@ -16,7 +17,7 @@ type HistoryEvent struct {
 	Index int
 }
 
-// historyCursor is the next event of one spelling in one shard.
+// historyCursor is the next event of up to proof.MaxSelectorKeys spellings in one shard.
 type historyCursor struct {
 	HistoryEvent
 	getNext func() (HistoryEvent, error, bool)
@@ -59,9 +60,8 @@ func mergeHistories(ctx context.Context, c *Client, queries map[entry.ShardName]
 				yield(HistoryEvent{}, err)
 				return
 			}
-			for _, spelling := range spellings {
-				query.Key, query.ExactSpelling = []byte(spelling), true
-				getNext, stop := iter.Pull2(c.readKeyEvents(ctx, shard, query))
+			for part := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
+				getNext, stop := iter.Pull2(c.readKeyEvents(ctx, shard, query, part))
 				defer stop()
 				if !advance(getNext) {
 					return
@@ -77,7 +77,7 @@ func mergeHistories(ctx context.Context, c *Client, queries map[entry.ShardName]
 	}
 }
 
-func (c *Client) readKeyEvents(ctx context.Context, shard entry.ShardName, query Query) iter.Seq2[HistoryEvent, error] {
+func (c *Client) readKeyEvents(ctx context.Context, shard entry.ShardName, query Query, spellings []string) iter.Seq2[HistoryEvent, error] {
 	return func(yield func(HistoryEvent, error) bool) {
 		shardID, err := c.GetShardID(ctx, shard)
 		if err != nil {
@@ -85,17 +85,32 @@ func (c *Client) readKeyEvents(ctx context.Context, shard entry.ShardName, query
 			return
 		}
 		grants := GrantCache{holdRule: holdRuleCache{allowsIncomplete: query.AllowIncomplete}}
-		keyHash := entry.HashKey(shardID, query.Key)
-		for record, err := range grants.DescribeRecords(ctx, c, shard, c.FindRecords(ctx, shard, query)) {
+		isSelected := map[entry.KeyHash]bool{}
+		for _, spelling := range spellings {
+			isSelected[entry.HashKey(shardID, []byte(spelling))] = true
+		}
+		for record, err := range grants.DescribeRecords(ctx, c, shard, c.FindRecords(ctx, shard, selectSpellings(query, spellings))) {
 			if err != nil {
 				yield(HistoryEvent{}, err)
 				return
 			}
 			for index := range record.Entry.Events {
-				if record.Entry.Events[index].KeyHash == keyHash && !yield(HistoryEvent{record, shard, index}, nil) {
+				if isSelected[record.Entry.Events[index].KeyHash] && !yield(HistoryEvent{record, shard, index}, nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// selectSpellings returns query for exactly the given spellings. A replica searches a single key ahead of sets of keys.
+func selectSpellings(query Query, spellings []string) Query {
+	query.Key, query.Keys, query.ExactSpelling = nil, nil, true
+	for _, spelling := range spellings {
+		query.Keys = append(query.Keys, []byte(spelling))
+	}
+	if len(spellings) == 1 {
+		query.Key, query.Keys = query.Keys[0], nil
+	}
+	return query
 }

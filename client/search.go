@@ -131,15 +131,9 @@ func (c *Client) GetHistory(ctx context.Context, shard entry.ShardName, key []by
 	spellings, err := findAllSpellings(ctx, c, shard, []string{string(key)}, Query{})
 	if err != nil {
 		return nil, err
-	} else if len(spellings) == 1 {
-		return collectRecords(c.FindRecords(ctx, shard, Query{Key: []byte(spellings[0])}))
 	}
 	for part := range slices.Chunk(spellings, proof.MaxSelectorKeys) {
-		var query Query
-		for _, spelling := range part {
-			query.Keys = append(query.Keys, []byte(spelling))
-		}
-		found, err := collectRecords(c.FindRecords(ctx, shard, query))
+		found, err := collectRecords(c.FindRecords(ctx, shard, selectSpellings(Query{}, part)))
 		if records = append(records, found...); err != nil {
 			return nil, err
 		}
