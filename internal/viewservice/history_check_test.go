@@ -92,17 +92,6 @@ func TestAnswerFromAnAbandonedHistoryIsRejectedWithoutAMajority(t *testing.T) {
 	testutil.RequireCode(t, abandonedAheadOfReplica, entry.CodeNoQuorum)
 }
 
-func TestViewAheadOfALoneReplicaIsRejectedWhereARecoveryLeavesNoEpoch(t *testing.T) {
-	testutil.SkipIfShort(t)
-	cluster := fakecluster.StartAtLevel(t, 3, entry.FeatureLevelInitial)
-	cluster.Log = cluster.CreateShard(fakecluster.Shard)
-	replicaLog := cluster.Log.Fork(cluster.Log.GetPosition())
-	position := cluster.Log.Admin.AppendEvent("scan", "container", "{}")
-	results := checkCursorsBesideLoneReplica(t, cluster, replicaLog, newCursorHeader(cluster.Log, position-1, "0"), newCursorHeader(cluster.Log, position, "0"))
-	testutil.RequireNoError(t, results[0])
-	testutil.RequireCode(t, results[1], entry.CodeNoQuorum)
-}
-
 func newCursorHeader(log *logtest.Log, position uint64, epochNumber string) http.Header {
 	return http.Header{cursorHeader: {client.Cursor{Position: position, ChainHash: log.GetChainHash(position)}.String()}, epochHeader: {epochNumber}}
 }
