@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
@@ -52,6 +51,8 @@ type appendConnection struct {
 	pingTime, failureTime time.Time
 	// pongTime is the time of the last answer to a ping.
 	pongTime time.Time
+	// pongs, if not nil, is notified of each such answer.
+	pongs wait.Signal
 	// isMoving is set while a successor is being opened or waits to take over.
 	isMoving  bool
 	successor *appendConnection
@@ -254,9 +255,6 @@ func (w *Writer) checkConnection(now time.Time) {
 		w.markStalled(connection, stallPing, now)
 	case isWaiting && connection.pingTime.IsZero() && silence >= stallTimeout/2 && now.Sub(connection.pongTime) >= min(silence/2, maxPingInterval):
 		connection.pingTime = now
-		// A failed write closes the connection.
-		go func() {
-			_ = connection.WriteMessage(transport.FrameAppendRequest, &api.AppendRequest{Shard: string(connection.shard.name)})
-		}()
+		go connection.sendPing() //nolint:errcheck // The receiver reports the closed connection.
 	}
 }

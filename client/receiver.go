@@ -59,6 +59,7 @@ func (w *Writer) queueResponse(connection *appendConnection, payload []byte) err
 	}
 	if connection.pingTime = (time.Time{}); len(payload) == 0 {
 		connection.pongTime = time.Now()
+		connection.pongs.Notify()
 		return nil
 	}
 	// The answer to a ping has no result.
@@ -143,9 +144,11 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	connection.isSlow = response.GetIsSlow()
 	// Each timely receipt allows one move from a slow replica even to one that has failed.
 	mayReturn := connection.isSlow && w.selector.failureCount == 0
-	if name := response.GetMoveTo(); name != "" && !connection.isMoving && (mayReturn || !w.selector.hasStreamFailed(name, now)) {
+	if name := response.GetMoveTo(); name != "" && !connection.isMoving && (mayReturn || !w.selector.hasStreamFailed(name, now)) &&
+		(connection.isSlow || !w.distance.isAvoided(name, now)) {
 		w.startMove(connection, name)
 	}
+	w.checkDistance(connection, now)
 	w.finishMove()
 	return nil
 }

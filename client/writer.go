@@ -80,6 +80,7 @@ type Writer struct {
 	connection     *appendConnection
 	selector       replicaSelector
 	typicalLatency latencyEstimate
+	distance       distanceState
 	// timer runs handleTimer while there are undelivered entries.
 	timer *time.Timer
 	// acceptedCount-deliveredCount entries of pendingBytes in total occupy the buffer.
