@@ -3,6 +3,8 @@ package commit
 import (
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 )
 
@@ -19,11 +21,13 @@ type Budget struct {
 	usedBytes atomic.Int64
 	// moveTurn is the moveInterval in which a stream was last asked to move.
 	moveTurn atomic.Int64
+	// leftOutMoves limits the requests to leave replicas that are left out.
+	leftOutMoves *rate.Limiter
 }
 
 // NewBudget returns a budget of maxBytes.
 func NewBudget(maxBytes int64) *Budget {
-	return &Budget{maxBytes: maxBytes}
+	return &Budget{maxBytes: maxBytes, leftOutMoves: rate.NewLimiter(leftOutMovesPerSecond, leftOutMovesPerSecond/10)}
 }
 
 // GetUsedBytes returns the memory that pending appends are charged for.

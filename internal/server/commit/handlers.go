@@ -22,6 +22,9 @@ const (
 	moveInterval = 10 * time.Millisecond
 	// moveRetryInterval spaces those to one client, which may be unable to follow them.
 	moveRetryInterval = 10 * time.Second
+	// A replica that is left out delays each of its writers, so these apply instead.
+	leftOutMovesPerSecond = 1000
+	leftOutRetryInterval  = time.Second
 )
 
 // ServeStream answers the requests of one append stream. findQueue resolves the shard that the
@@ -148,9 +151,9 @@ func newRequestTooLongError() *entry.Error {
 type streamSink struct {
 	conn  *transport.Conn
 	queue *Queue
-	// nextMoveTime is the earliest time of the next request to move.
-	nextMoveTime time.Time
-	proofs       transport.ProofHistory
+	// moveTime is the time of the last request to move.
+	moveTime time.Time
+	proofs   transport.ProofHistory
 }
 
 func (s *streamSink) send(finished []*attempt) (isSent bool) {
@@ -190,15 +193,23 @@ func (q *Queue) markIfSlow(response *api.AppendResponse) {
 
 // chooseDestination returns the node to which the stream should move now, or "".
 func (s *streamSink) chooseDestination(now time.Time) string {
-	lastTurn, turn := &s.queue.budget.moveTurn, now.UnixNano()/int64(moveInterval)
-	if now.Before(s.nextMoveTime) || lastTurn.Load() == turn {
+	if !s.takeMoveTurn(now) {
 		return ""
 	}
 	name := s.queue.shard.FindDestination()
-	if lastTurn.Store(turn); name != "" {
-		s.nextMoveTime = now.Add(moveRetryInterval)
+	if name != "" {
+		s.moveTime = now
 	}
 	return name
+}
+
+// takeMoveTurn reports whether the limits of the stream and of the node allow a request to move.
+func (s *streamSink) takeMoveTurn(now time.Time) bool {
+	budget, turn := s.queue.budget, now.UnixNano()/int64(moveInterval)
+	if s.queue.shard.IsLeftOut() {
+		return now.Sub(s.moveTime) >= leftOutRetryInterval && budget.leftOutMoves.AllowN(now, 1)
+	}
+	return now.Sub(s.moveTime) >= moveRetryInterval && budget.moveTurn.Load() != turn && budget.moveTurn.Swap(turn) != turn
 }
 
 func (s *streamSink) waitUntilSent() {
@@ -244,6 +255,9 @@ func (q *Queue) Append(ctx context.Context, request *api.AppendRequest) (*api.Ap
 	select {
 	case <-sink.isComplete:
 		response := q.buildResponse(sink.attempts)
+		if q.shard.IsLeftOut() {
+			response.MoveTo = q.shard.FindDestination()
+		}
 		q.markIfSlow(response)
 		q.addCredit(response, sink.attempts)
 		for i, finished := range sink.attempts {

@@ -89,6 +89,8 @@ func (*fakeShard) GetLeaderHint() *api.LeaderHint { return &api.LeaderHint{Node:
 
 func (*fakeShard) FindDestination() string { return "" }
 
+func (*fakeShard) IsLeftOut() bool { return false }
+
 func (*fakeShard) FindFasterReplica() string { return "" }
 
 func (s *fakeShard) Submit(submissions []replica.Submission) {

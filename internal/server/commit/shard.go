@@ -57,6 +57,8 @@ type Target interface {
 	GetLeaderHint() *api.LeaderHint
 	// FindDestination returns the name of the node to which one append stream should move, or "".
 	FindDestination() string
+	// IsLeftOut reports whether all writers should move to the result of FindDestination once their entries are answered.
+	IsLeftOut() bool
 	// FindFasterReplica returns the name of the node to which a writer should move at once, or "".
 	FindFasterReplica() string
 }

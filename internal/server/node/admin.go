@@ -172,7 +172,7 @@ func (s *adminService) TransferLeadership(ctx context.Context, request *connect.
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	if !hosted.WaitUntilLedBy(ctx, leader.Number) {
-		return nil, entry.Errorf(entry.CodeTimeout, "node %s does not lead shard %s yet; it takes over once it is caught up and not draining", leader.Name, hosted.GetName())
+		return nil, entry.Errorf(entry.CodeTimeout, "node %s does not lead shard %s yet; it takes over once it is caught up, not draining, and not left out as slower than the others", leader.Name, hosted.GetName())
 	}
 	return newResponse(&api.TransferLeadershipResponse{Leader: leader.Name}, nil)
 }

@@ -121,6 +121,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	out.emitGauge("registry_position", "Last position of the node's copy of the registry.", float64(version.Size))
 	out.emitGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(n.credentials.certificate.Load().Leaf.NotAfter.Unix()))
 	out.emitGauge("append_streams", "Open append streams.", float64(n.env.Monitor.GetPeer(n.env.Self).StreamCount))
+	out.emitFlag("left_out", "1 while a replica passes on its writers and leadership, because a majority is faster.", n.env.Monitor.GetPeer(n.env.Self).IsLeftOut)
 	out.emitGauge("append_pending_bytes", "Memory of the appends that have no result yet.", float64(n.env.Budget.GetUsedBytes()))
 	out.emitGauge("wal_bytes", "Size of the write-ahead log.", float64(log.Bytes))
 	out.emitGauge("wal_pending_bytes", "Bytes of the write-ahead log that wait for a sync.", float64(log.PendingBytes))

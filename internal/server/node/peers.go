@@ -31,6 +31,7 @@ const (
 func (n *Node) runLiveness(ctx context.Context) error {
 	ticker := time.NewTicker(replica.PingInterval)
 	defer ticker.Stop()
+	meter := cpuMeter{time.Now(), ReadCPUTime()}
 	for {
 		select {
 		case <-ctx.Done():
@@ -42,6 +43,7 @@ func (n *Node) runLiveness(ctx context.Context) error {
 					n.env.Monitor.ObserveTraffic(number)
 				}
 			}
+			n.env.Monitor.RecordCPUUtilization(meter.measureUtilization())
 			n.env.Monitor.Tick()
 			n.sendPings()
 		case <-n.env.Monitor.GetChanges():

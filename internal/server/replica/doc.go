@@ -7,7 +7,7 @@
 //   - [Replica] runs the Raft group, elections, membership changes and the restart rule.
 //   - [Applier] turns committed proposals into records and results, identically on every replica.
 //   - [HeadCollector] signs heads and gathers a majority of signatures.
-//   - [Monitor], one for each node, tracks the liveness and clocks of the other nodes.
+//   - [Monitor], one for each node, tracks the liveness, delays and clocks of the other nodes.
 //
 // Invariants:
 //

@@ -19,9 +19,9 @@ const (
 	idleHeartbeatInterval = 5 * time.Second
 	// slowDiskTimeout is how long the leader's disk may delay receipts before the leader hands over.
 	slowDiskTimeout = time.Second
-	// transferTimeout bounds how long proposals wait for a leadership transfer, and transferRetryDelay follows it. Each
-	// transfer that elects no other leader doubles both, up to maxTransferShift times. Otherwise a link with a longer
-	// round trip would fail every transfer, each at the cost of an election.
+	// transferTimeout, plus two round trips, bounds how long proposals wait for a leadership transfer, and transferRetryDelay
+	// follows it. Each transfer that elects no other leader doubles both, up to maxTransferShift times. Otherwise a
+	// slow disk would fail every transfer, each at the cost of an election.
 	transferTimeout    = 300 * time.Millisecond
 	transferRetryDelay = time.Second
 	maxTransferShift   = 3
@@ -43,7 +43,8 @@ type leaderState struct {
 	changeIndex        uint64
 	hasProposedGenesis bool
 	hasProposedEpoch   bool
-	timerProposedAt    time.Duration
+	// proposedAt is the time of the last proposal with entries, or 0.
+	proposedAt, timerProposedAt time.Duration
 	// readCount is the highest number of reads that a heartbeat has asked to confirm.
 	readCount uint64
 }
@@ -61,6 +62,7 @@ type followerState struct {
 	mayProbe bool
 	// unansweredTickCount is the number of heartbeats since the follower's last response.
 	unansweredTickCount int
+	catchUp             catchUpQueue
 }
 
 func (l *leaderState) getFollower(id uint64) *followerState {
@@ -163,7 +165,7 @@ func (r *Replica) tickLeader() {
 		l.transferee = raft.None
 		r.raft.TransferLeader(r.state.id) // aborts the transfer
 	}
-	if r.leadership.isDiskTooSlow(r.disk.getDelay()) || r.getPeer(r.config.Node).DeclinesLeadership {
+	if r.leadership.isDiskTooSlow(r.disk.getDelay()) || l.shouldHandOver() {
 		r.handOver()
 	}
 	r.proposeCheckpointTimer()
@@ -269,10 +271,15 @@ func (r *Replica) transferLeadership(to uint64) {
 		e.transferShift = 0
 	}
 	r.config.Logger.Info("transferring leadership", "to", getNode(to), "disk_delay", r.disk.getDelay())
-	l.transferee, l.transferDeadline = to, r.now.Monotonic+transferTimeout<<e.transferShift
+	l.transferee, l.transferDeadline = to, r.now.Monotonic+transferTimeout<<e.transferShift+2*r.getTransferRoundTrip(to)
 	e.nextTransferAt, e.transferShift = l.transferDeadline+transferRetryDelay<<e.transferShift, min(e.transferShift+1, maxTransferShift)
 	r.raft.TransferLeader(to)
 	r.drainReady()
+}
+
+// getTransferRoundTrip returns the round trip to id, up to transferTimeout. A longer one is a queue, which may not end.
+func (s *localState) getTransferRoundTrip(id uint64) time.Duration {
+	return min(s.config.Monitor.GetPeer(getNode(id)).roundTrip, transferTimeout)
 }
 
 // hasCommittedInTerm reports whether the leader has queued an entry of its own term, and so knows

@@ -133,7 +133,7 @@ func TestForwardedBundleOutlastsAStallOfALateLink(t *testing.T) {
 		for _, isStalled := range []bool{true, false} {
 			monitor.updatePeer(1, func(peer *peerRecord) {
 				if peer.suspectsUs = isStalled; wasLate {
-					peer.link.avoidedUntil = time.Hour
+					peer.link.lateUntil = time.Hour
 				}
 			})
 			follower.Tick()
@@ -160,7 +160,7 @@ func TestRefusalCountsWhileAFollowerHasForgottenItsLeader(t *testing.T) {
 	follower.Submit(Submission{Prepared: &verifier.Prepared{Data: []byte("refused")}, Tag: 1})
 	follower.TakeEffects()
 	// The late link stalls, and then delivers the refusal before the next heartbeat.
-	monitor.updatePeer(1, func(peer *peerRecord) { peer.suspectsUs, peer.link.avoidedUntil = true, time.Hour })
+	monitor.updatePeer(1, func(peer *peerRecord) { peer.suspectsUs, peer.link.lateUntil = true, time.Hour })
 	if follower.Tick(); follower.leader != raft.None || len(follower.submitter.pending) != 1 {
 		t.Fatalf("the follower has leader %d and %d pending bundles, expected none and 1", follower.leader, len(follower.submitter.pending))
 	}

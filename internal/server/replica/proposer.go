@@ -170,6 +170,7 @@ func (r *Replica) proposeQueued() {
 		if !r.propose(bundles, p.checkpointTags) {
 			return
 		}
+		r.leadership.proposedAt = r.now.Monotonic
 		clear(p.queue[:count])
 		if count == len(p.queue) && cap(p.queue) <= 1024 {
 			p.queue = p.queue[:0]

@@ -89,6 +89,8 @@ func (r *Replica) receiveRaftMessage(generation uint64, m *raftpb.Message) error
 	case raftpb.MsgTimeoutNow:
 		if r.mayCampaign() {
 			r.step(m)
+			// The former leader's vote may be needed.
+			r.election.campaignAt += r.getTransferRoundTrip(m.GetFrom())
 		}
 	case raftpb.MsgTransferLeader:
 		r.receiveTransferRequest(m.GetFrom())
@@ -238,7 +240,12 @@ func (r *Replica) sendRaftMessage(m *raftpb.Message) {
 	if isOwnAppend && len(m.GetEntries()) > 0 {
 		parts = r.replaceBundles(m, parts)
 	}
-	r.effects.Messages = append(r.effects.Messages, Message{To: getNode(m.GetTo()), Parts: parts, CanWait: r.recordAcknowledgement(m)})
+	message := Message{To: getNode(m.GetTo()), Parts: parts, CanWait: r.recordAcknowledgement(m)}
+	if isOwnAppend {
+		r.leadership.sendAppend(m.GetTo(), m.GetIndex(), message)
+	} else {
+		r.effects.Messages = append(r.effects.Messages, message)
+	}
 }
 
 // recordAcknowledgement reports whether m repeats the previous acknowledgement, as the answer to a new commit index does.

@@ -38,7 +38,9 @@ type Status struct {
 	// Leader is 0 if the replica knows of none.
 	Leader                   NodeID
 	IsLeader, AcceptsAppends bool
-	// IsSlow is true while a majority of the other replicas would answer appends much sooner.
+	// IsLeftOut is true while a majority of the other replicas would answer appends sooner.
+	IsLeftOut bool
+	// IsSlow is true while they would do so even for the appends that are pending here.
 	IsSlow bool
 	// ForwardsLate is true while they would because this replica's link to the leader is late.
 	ForwardsLate bool
@@ -65,7 +67,7 @@ type statusSummary struct {
 	id, generation, term, leader, membershipVersion, activeSet uint64
 	state                                                      State
 	acceptsAppends, canServe, needsRecover, isSlow             bool
-	forwardsLate, hasNeverJoined                               bool
+	forwardsLate, isLeftOut, hasNeverJoined                    bool
 	answerCount                                                int
 }
 
@@ -83,6 +85,7 @@ func (r *Replica) summarizeStatus() statusSummary {
 		needsRecover:      r.reports.needsRecover(),
 		isSlow:            r.shedsWriters(),
 		forwardsLate:      r.forwardsLate(),
+		isLeftOut:         r.standing.isLeftOut,
 		hasNeverJoined:    r.state.isNew && !r.hasLog() && r.applied.Position == 0,
 		answerCount:       len(r.reports.answers),
 	}
@@ -107,6 +110,7 @@ func (r *Replica) GetStatus() Status {
 		Voters:          listNodesOf(r.membership.voters),
 		Learners:        listNodesOf(r.membership.learners),
 		ActiveSet:       summary.activeSet,
+		IsLeftOut:       summary.isLeftOut,
 		IsSlow:          summary.isSlow,
 		ForwardsLate:    summary.forwardsLate,
 		NeedsRecover:    summary.needsRecover,

@@ -115,7 +115,7 @@ func (r *Replica) dispatchSubmissions() {
 func (r *Replica) hasBundlesInLateLink() bool {
 	s := &r.submitter
 	return s.dispatchedCount > 0 && s.dispatchTerm == r.state.term && r.snapshot == nil &&
-		r.getPeer(s.dispatchNode).lossCount == s.pending[0].lossCount && r.config.Monitor.HadLateLink(s.dispatchNode)
+		r.getPeer(s.dispatchNode).lossCount == s.pending[0].lossCount && r.config.Monitor.hadLateLink(s.dispatchNode)
 }
 
 // failSubmissions answers every submission that is not committed. The replica must not lead.

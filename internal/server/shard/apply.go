@@ -7,7 +7,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
-	"github.com/ridgeway-exchange/chainlog/internal/server/commit"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -39,23 +38,10 @@ func (s *Runner) handleBatch(committed replica.Batch) {
 		s.restrictions.addRecords(applied.Verified.GetRecords())
 		s.heads.onBatch(applied.Verified)
 		s.signHead(applied.Size, applied.Root)
-		s.recordLoad(applied.Verified.GetRecords())
+		s.tasks.RecordLoad(len(applied.Verified.GetRecords()), countDataBytes(applied.Verified.GetRecords()))
 	}
 	s.syncs.markDirty()
 	s.raftCalls.postAndRun(func() { s.replica.ReportApplied(applied.Progress) })
-}
-
-func (s *Runner) recordLoad(records []verifier.Record) {
-	byteCount := 0
-	for i := range records {
-		byteCount += len(records[i].Data)
-	}
-	s.tasks.RecordLoad(len(records), byteCount)
-}
-
-func (s *Runner) observeStages(times *commit.StageTimes) {
-	s.env.ObserveStages(times)
-	s.env.Monitor.RecordLatency(times[commit.StageRespond])
 }
 
 // waitUntilWritable pauses while the store has neither disk nor buffer space, unless the shard

@@ -55,9 +55,18 @@ func (s *Runner) catchUp(snapshot replica.Snapshot) error {
 		return err
 	}
 	sources := s.listCatchUpSources(snapshot)
+	var pacer catchUpPacer
 	catchUp := history.CatchUp{
 		Target: proof.Head{Size: snapshot.Point.Position, Root: snapshot.Point.Root}, Peers: s.connectPeers(sources), LatePeers: s.connectLatePeers(sources),
-		MaxReplayedRecords: s.env.MaxReplayedRecords, Lookahead: &s.lookahead, CheckSkipped: s.checkFetchedHeads, StoreBatch: s.storeFetched, Logger: s.logger,
+		MaxReplayedRecords: s.env.MaxReplayedRecords, Lookahead: &s.lookahead, CheckSkipped: s.checkFetchedHeads, Logger: s.logger,
+		StoreBatch: func(verified batch.Verified) error {
+			var peerSize uint64
+			for _, source := range sources {
+				peerSize = max(peerSize, s.heads.collector.GetSignedSize(source.Number))
+			}
+			wait.Sleep(s.ctx, pacer.computeDelay(time.Now(), verified.GetRecords(), peerSize))
+			return s.storeFetched(verified)
+		},
 		FetchSignedHeads: func(ctx context.Context) ([]proof.Head, error) { return s.fetchSignedHeads(ctx, snapshot.Source) },
 	}
 	if storeCount := s.store.GetObjectStoreCount(); s.store.GetPosition() == 0 && storeCount < storage.MaxObjectStoreCount {

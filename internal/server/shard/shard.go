@@ -219,7 +219,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 	s.tasks = env.Scheduler.NewGroup()
 	s.commitTask, s.raftCalls.task = s.tasks.NewTask(func() { s.queue.SubmitNextBatch() }), s.tasks.NewTask(s.stepRaft)
 	s.applyCalls.task, s.heads.calls.task = s.tasks.NewTask(s.applyCalls.runCalls), s.tasks.NewTask(s.heads.calls.runCalls)
-	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.observeStages, s.requestSubmission)
+	s.queue = commit.NewQueue(s.name, s.id, (*commitTarget)(s), env.Budget, s.env.ObserveStages, s.requestSubmission)
 	s.permissions.Store(&sync.Map{})
 	s.migration = migrationGate{shard: s.name, getRegistry: env.GetRegistry, useVerifier: s.UseVerifier}
 	point, isSalvaged, err := s.openStore()

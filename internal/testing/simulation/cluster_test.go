@@ -30,6 +30,8 @@ type options struct {
 	delaysJoiners bool
 	// delaysLogs selects the faults that end a process whose store is synced ahead of its WAL.
 	delaysLogs bool
+	// slowsMachines selects the faults that make a machine slow.
+	slowsMachines bool
 	// cancelsMoves selects the faults that start and cancel changes of the replica set.
 	cancelsMoves bool
 	// usesConditions makes the writers compete for a few keys with conditional entries.

@@ -171,7 +171,7 @@ func (p *process) openShard() {
 		c.failf("node %d: %v", n.id, err)
 	}
 	p.records, p.recoveredCount = slices.Clip(n.disk.stored), len(n.disk.records)
-	p.collector = replica.NewHeadCollector(replica.HeadConfig{Node: n.id, Origin: shard.origin, Signer: shard.nodeSigners[n.id]})
+	p.collector = replica.NewHeadCollector(replica.HeadConfig{Node: n.id, Origin: shard.origin, Signer: shard.nodeSigners[n.id], Monitor: p.monitor})
 	p.updateCollector()
 	p.signHead()
 }

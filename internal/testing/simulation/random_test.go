@@ -69,6 +69,8 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 		injector.selectMoveFaults()
 	case o.delaysLogs:
 		injector.selectLogFaults()
+	case o.slowsMachines:
+		injector.selectSlowFaults()
 	default:
 		injector.selectGeneralFaults()
 	}

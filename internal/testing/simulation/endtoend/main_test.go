@@ -5,11 +5,15 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
+	"time"
+
+	"github.com/ridgeway-exchange/chainlog/internal/server/node"
 )
 
 // TestMain leaves one processor, so that the order of goroutines varies less, and the machine's number of cores changes no run.
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(1)
+	node.ReadCPUTime = func() time.Duration { return 0 }
 	m.Run()
 }
 
