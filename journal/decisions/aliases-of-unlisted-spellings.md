@@ -48,6 +48,34 @@ The new hold is conditional, so that it cannot undo a concurrent release. An ali
 
 **Limit.** A spelling whose events were all erased before the migration, and that has no open hold, no longer counts for a condition. `TestConditionCountsAnErasedUnlistedSpelling` is the expected failure.
 
+## Conditions before the migration
+
+Nodes that have opened stopped data serve operators before the migration. An operator's conditional release then missed a hold under an unlisted spelling, since neither postings nor aliases counted.
+Those nodes now refuse such a condition until the marker. They admit one that opens a hold, which the migration needs.
+
+## What stays
+
+The check of an erasure keeps its form for countries below level 4. Deleting it was tried: `erase` then has to refuse an unmigrated country, and a recovered one with a node down cannot migrate.
+Its operator could erase only with `--remove-hold all`, which is worse than the weaker check.
+
+## Timings
+
+Wall time of each command, with three nodes and a view on four cores of a shared machine. Each is the median of 3 to 15 runs in one cluster, so only large differences count. The shard has 100,000 GS1 keys.
+
+| Shard | Command | 8709d7a4 | After |
+|---|---|---|---|
+| Never at level 1 | `erase --dry-run --remove-hold all` of all keys | 2.5 s | 0.61 s |
+| | `history` | 54 ms | 29 ms |
+| | `get` of a key on hold | 48 ms | 42 ms |
+| Every key under another host's link | `upgrade migrate`: 102,000 aliases and one erased hold; single runs | | 4.7 and 5.1 s |
+| | `erase --dry-run --remove-hold all` of all keys | Stopped after about 7 minutes | 5.2 s |
+| | `history` | 89 ms | 53 ms |
+| | `get` of a key on hold | 102 ms | 70 ms |
+| One shipment with 2,000 spellings | `get` | 150 ms | 112 ms |
+| | `history` | 9.1 s | 0.09 s |
+
+The last row did not improve with aliases alone: that run reached its time limit there. Each spelling had its own search, and fetched the shared records again. One search for up to 2,048 spellings is the whole gain.
+
 ## Tests
 
 `TestMigratedKeysMatchModel` writes seeded histories with five spellings to nodes of 8709d7a4 at level 1, erases a third of the events before and after the migration, and compares `get` and `history` with a model.

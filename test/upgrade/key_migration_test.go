@@ -194,3 +194,47 @@ func TestRepeatedKeyMigrationAppendsOnlyWhatIsMissing(t *testing.T) {
 		t.Errorf("the migration has appended %+v, expected one alias and one hold for serial number 1", result)
 	}
 }
+
+func TestKeysOfAStoppedCountryAreMigratedOnThisReleasesNodes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+	cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", []byte(spellingPrefixes[2]+"0"), nil), entry.NewEvent("loaded", []byte(linkPrefix+"1"), nil))
+	// Without a hold reference, only the earlier release's posting names the shipment.
+	erasedKey := []byte(spellingPrefixes[2] + "1")
+	target := entry.Target{
+		KeyHash:  entry.HashKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm")), erasedKey),
+		Position: cluster.AppendVerbatim("nl/rtm", entry.NewEvent("customs_hold", erasedKey, nil)),
+	}
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", entry.NewTombstones([]entry.Target{target})...)[0].Err)
+	cluster.UpgradeStoppedCountry()
+	const release = `{"key":"` + linkPrefix + `0","type":"customs_release","if_last_position":0}`
+	cluster.MustRun(`{"key":"parcel","type":"loaded","if_last_position":0}`, "append", "nl/rtm")
+	if result := cluster.Run(release, "append", "nl/rtm", "--timeout", "2s"); result.ExitCode == 0 {
+		t.Errorf("the operator's condition has missed the hold: %s", result)
+	}
+	cluster.Migrate()
+	cluster.Run(release, "append", "nl/rtm").RequireExitCode(t, 3)
+	for serial := range 2 {
+		if result := cluster.MustRun("", "get", "nl/rtm", fmt.Sprint(linkPrefix, serial)); !strings.Contains(result.Stdout, `"customs_hold":true`) {
+			t.Errorf("expected a hold: %s", result)
+		}
+	}
+}
+
+func TestConditionOfALaterPortWaitsForTheAliasesOfItsCountry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1})
+	cluster.AppendVerbatim("nl", entry.NewEvent("customs_hold", []byte(spellingPrefixes[2]+"0"), nil))
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.UpgradeStoppedCountry()
+	const release = `{"key":"` + linkPrefix + `0","type":"customs_release","if_last_position":0}`
+	cluster.MustRun(`{"key":"parcel","type":"loaded","if_last_position":0}`, "append", "nl/rtm")
+	if result := cluster.Run(release, "append", "nl/rtm", "--timeout", "2s"); result.ExitCode == 0 {
+		t.Errorf("the operator's condition has missed the hold: %s", result)
+	}
+	cluster.Migrate()
+	if result := cluster.Run(release, "append", "nl/rtm"); !strings.Contains(result.Stdout, string(entry.CodeConditionFailed)) {
+		t.Errorf("expected a failed condition: %s", result)
+	}
+}

@@ -38,6 +38,8 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				}
 			} else if result.Err = q.checkLevelSupport(&result.Prepared.Entry, state.GetRegistry()); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
+			} else if result.Err = q.checkAliasesExist(state, pending); result.Err != nil {
+				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else {

@@ -5,6 +5,9 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
+	"github.com/ridgeway-exchange/chainlog/internal/migrationmarker"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // checkCanonicalKeys refuses an event whose key epcis.NormalizeKey would change. It is no verdict, since erasure removes keys.
@@ -17,4 +20,17 @@ func checkCanonicalKeys(e *entry.Entry) *entry.Error {
 		}
 	}
 	return nil
+}
+
+// checkAliasesExist refuses a condition that would miss the events of an unlisted spelling, because the migration has not appended their aliases.
+// It admits the opening of a hold, whose condition the migration itself uses, and only against a release under a listed spelling.
+func (q *Queue) checkAliasesExist(state *verifier.Verifier, pending *attempt) *entry.Error {
+	if !pending.hasAppendCondition() || !q.shard.MayHaveUnlistedSpellings() || len(migrationmarker.ListSigners(state)) != 0 {
+		return nil
+	}
+	event := &pending.result.Prepared.Entry.Events[0]
+	if _, change := holdtype.ParseType(event.Type); change == holdtype.Opened || !epcis.HasUnlistedSpellings(string(event.Key)) {
+		return nil
+	}
+	return migrationmarker.NewError(q.name)
 }
