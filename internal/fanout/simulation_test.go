@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -56,6 +57,8 @@ type simulation struct {
 	views      []*process
 	// backlogs holds the batches that each replica's latest process has yet to apply.
 	backlogs [replicaCount]backlog
+	// featureLevel is 0 for the latest.
+	featureLevel atomic.Uint32
 
 	mutex sync.Mutex
 	// pages and publishTimes are indexed by position.
@@ -216,6 +219,11 @@ func (p *process) ReadPage(_ context.Context, from, _ uint64) (*api.Page, error)
 	page, err := p.NewAnchoredPage(from)
 	p.update(func() { page.FirstPosition, page.RecordCount, page.Records = from, 1, p.pages[from] })
 	return page, err
+}
+
+// GetFeatureLevel implements feed.Replica.
+func (p *process) GetFeatureLevel() entry.FeatureLevel {
+	return cmp.Or(entry.FeatureLevel(p.featureLevel.Load()), entry.LatestFeatureLevel)
 }
 
 // GetSetIndex implements feed.Replica.

@@ -32,6 +32,8 @@ type Replica interface {
 	NewAnchoredPage(last uint64) (*api.Page, error)
 	// GetSetIndex returns the size of the shard's newest replica set and the replica's index in it, or -1.
 	GetSetIndex() (index, replicaCount int)
+	// GetFeatureLevel returns the country's level.
+	GetFeatureLevel() entry.FeatureLevel
 }
 
 // encodedBatch is an applied batch that awaits its head.

@@ -18,19 +18,20 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
-// stripesPerReplica makes the code 4 of 6 with three replicas. See journal/striped-fan-out.md.
-const stripesPerReplica = 2
-
 // placement is a replica's part of a code that the stripes of any majority complete.
 type placement struct {
 	code.Layout
 	// firstStripe is negative if the replica has none.
-	firstStripe int
+	firstStripe   int
+	maySubstitute bool
 }
 
 func getPlacement(replica Replica) placement {
 	index, count := replica.GetSetIndex()
-	return placement{code.Layout{NeededCount: (count/2 + 1) * stripesPerReplica, FragmentCount: count * stripesPerReplica}, index * stripesPerReplica}
+	return placement{
+		Layout:      code.Layout{NeededCount: (count/2 + 1) * code.StripesPerReplica, FragmentCount: count * code.StripesPerReplica},
+		firstStripe: index * code.StripesPerReplica, maySubstitute: index >= 0 && replica.GetFeatureLevel() >= entry.FeatureLevelCustodyControls,
+	}
 }
 
 // broadcaster sends a replica's stripes. Each replica has its own members, trees and epochs, so
@@ -157,9 +158,9 @@ func (b *broadcaster) changeMembers(change func()) {
 }
 
 func (b *broadcaster) sendWhileMembersRemain(next uint64) {
-	trees := make([]*tree, stripesPerReplica)
+	trees := make([]*tree, treeCount)
 	for index := range trees {
-		trees[index] = &tree{id: rand.Uint64() | 1}
+		trees[index] = &tree{id: rand.Uint64() | 1, stripe: noStripe}
 		defer b.feed.server.Stripes.AddBuffer(stripe.Key{Shard: b.feed.shard, TreeID: trees[index].id}, &trees[index].buffer)()
 	}
 	var detector stallDetector
@@ -232,6 +233,7 @@ func (b *broadcaster) updateTrees(trees []*tree, own placement, detector *stallD
 			b.memberSet.penalizeStalledMembers(trees, position)
 		}
 	}
+	b.memberSet.assignStripes(trees, own)
 	b.memberSet.reshapeTrees(trees, own, sentPosition)
 	return b.memberSet.epoch
 }

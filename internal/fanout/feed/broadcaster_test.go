@@ -5,12 +5,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 type firstOfThreeReplicas struct{ Replica }
 
-func (firstOfThreeReplicas) GetSetIndex() (int, int) { return 0, 3 }
+func (firstOfThreeReplicas) GetSetIndex() (int, int)             { return 0, 3 }
+func (firstOfThreeReplicas) GetFeatureLevel() entry.FeatureLevel { return entry.LatestFeatureLevel }
 
 // A member keeps the tree IDs of its first assignment, so it must not get those of a goroutine that is exiting.
 func TestExitingBroadcasterAssignsNoTrees(t *testing.T) {

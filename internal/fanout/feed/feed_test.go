@@ -199,6 +199,7 @@ func (stubReplica) ReadPage(_ context.Context, from, to uint64) (*api.Page, erro
 }
 func (stubReplica) NewAnchoredPage(uint64) (*api.Page, error) { return &api.Page{}, nil }
 func (stubReplica) GetSetIndex() (int, int)                   { return 0, 1 }
+func (stubReplica) GetFeatureLevel() entry.FeatureLevel       { return entry.LatestFeatureLevel }
 
 func TestReplicaSendsLivePagesFromMemoryAndThoseBeforeATombstoneFromStorage(t *testing.T) {
 	source := startSource(t, 0, Options{RetentionBytes: 1 << 20, Replica: stubReplica{}})

@@ -46,8 +46,11 @@ func (g *pageGroup) addFragments(trees []*tree, own placement, epoch uint64) err
 	if err != nil {
 		return err
 	}
-	for index, target := range trees {
-		fragment := &fragments[own.firstStripe+index]
+	for _, target := range trees {
+		if target.stripe == noStripe || target.stripe >= len(fragments) {
+			continue
+		}
+		fragment := &fragments[target.stripe]
 		fragment.Epoch, fragment.Anchor = epoch, anchor
 		target.buffer.AddFragment(fragment)
 	}

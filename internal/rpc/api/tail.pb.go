@@ -332,7 +332,8 @@ func (x *TailRedirect) GetAdvisesStripes() bool {
 type TreeAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The children may receive the fragments of this epoch and earlier ones. 0 for a member without children.
-	Epoch         uint64       `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The replica's own two stripes. A member with answers_probes also gets a spare tree, for a stripe of a replica that is down.
 	Trees         []*TreeEdges `protobuf:"bytes,2,rep,name=trees,proto3" json:"trees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -390,7 +391,7 @@ type TreeEdges struct {
 	Children []*TreeChild `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
 	// The index of the fragments that the tree carries.
 	Stripe uint32 `protobuf:"varint,4,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	// The member has no parent, because the tree has no relay. Only one with answers_probes gets this.
+	// The member has no parent, because the tree is unused or has no relay. Only one with answers_probes gets this.
 	IsDetached    bool `protobuf:"varint,5,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -529,8 +530,10 @@ type TreeReport struct {
 	VerifiedPosition uint64 `protobuf:"varint,5,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
 	// The parents to which its latest attempt to connect failed.
 	UnreachableParents []*Relay `protobuf:"bytes,6,rep,name=unreachable_parents,json=unreachableParents,proto3" json:"unreachable_parents,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Bit N is set if stripe N, from its own replica, lacks a page of which a fragment had arrived at the previous report.
+	MissingStripes uint64 `protobuf:"varint,7,opt,name=missing_stripes,json=missingStripes,proto3" json:"missing_stripes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TreeReport) Reset() {
@@ -603,6 +606,13 @@ func (x *TreeReport) GetUnreachableParents() []*Relay {
 		return x.UnreachableParents
 	}
 	return nil
+}
+
+func (x *TreeReport) GetMissingStripes() uint64 {
+	if x != nil {
+		return x.MissingStripes
+	}
+	return 0
 }
 
 // RelayProbe asks a member to connect to a relay. The member returns it with the result.
@@ -755,7 +765,7 @@ const file_chainlog_v1_tail_proto_rawDesc = "" +
 	"\tTreeChild\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +
-	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\x9b\x02\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\xc4\x02\n" +
 	"\n" +
 	"TreeReport\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12+\n" +
@@ -763,7 +773,8 @@ const file_chainlog_v1_tail_proto_rawDesc = "" +
 	"\x0frelayed_stripes\x18\x03 \x01(\x04R\x0erelayedStripes\x12'\n" +
 	"\x0fnewest_position\x18\x04 \x01(\x04R\x0enewestPosition\x12+\n" +
 	"\x11verified_position\x18\x05 \x01(\x04R\x10verifiedPosition\x12C\n" +
-	"\x13unreachable_parents\x18\x06 \x03(\v2\x12.chainlog.v1.RelayR\x12unreachableParents\"U\n" +
+	"\x13unreachable_parents\x18\x06 \x03(\v2\x12.chainlog.v1.RelayR\x12unreachableParents\x12'\n" +
+	"\x0fmissing_stripes\x18\a \x01(\x04R\x0emissingStripes\"U\n" +
 	"\n" +
 	"RelayProbe\x12(\n" +
 	"\x05relay\x18\x01 \x01(\v2\x12.chainlog.v1.RelayR\x05relay\x12\x1d\n" +

@@ -143,6 +143,11 @@ func (b *readBackend) GetSetIndex(name entry.ShardName) (index, replicaCount int
 	return slices.Index(keys, b.GetSigner().GetPublicKey()), len(keys)
 }
 
+// GetFeatureLevel implements readservice.Backend.
+func (b *readBackend) GetFeatureLevel() entry.FeatureLevel {
+	return b.registry.GetVersion().GetFeatureLevel()
+}
+
 // GetSigner implements readservice.Backend.
 func (b *readBackend) GetSigner() *entry.Signer { return b.credentials.signer }
 

@@ -3,6 +3,7 @@ package readservice
 import (
 	"context"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
@@ -19,4 +20,8 @@ func (r feedReplica) NewAnchoredPage(last uint64) (*api.Page, error) {
 
 func (r feedReplica) GetSetIndex() (index, replicaCount int) {
 	return r.shard.service.backend.GetSetIndex(r.shard.name)
+}
+
+func (r feedReplica) GetFeatureLevel() entry.FeatureLevel {
+	return r.shard.service.backend.GetFeatureLevel()
 }

@@ -34,6 +34,8 @@ type Backend interface {
 	CheckRegistryReader(caller transport.Peer) error
 	// GetSetIndex returns the size of the shard's newest replica set and the node's index in it, or -1.
 	GetSetIndex(name entry.ShardName) (index, replicaCount int)
+	// GetFeatureLevel returns the level in the node's copy of the registry.
+	GetFeatureLevel() entry.FeatureLevel
 	// GetSigner returns the node's key, which signs position lists.
 	GetSigner() *entry.Signer
 	// ReportPositions answers ReadService.GetPositions.

@@ -86,6 +86,9 @@ func (r *Replica) Publish() {
 // GetRegistryPosition implements readservice.Backend.
 func (r *Replica) GetRegistryPosition() uint64 { return r.Log.Country.Registry.GetPosition() }
 
+// GetFeatureLevel implements readservice.Backend.
+func (*Replica) GetFeatureLevel() entry.FeatureLevel { return entry.LatestFeatureLevel }
+
 // GetSetIndex implements readservice.Backend.
 func (*Replica) GetSetIndex(entry.ShardName) (index, replicaCount int) { return 0, 1 }
 
