@@ -15,32 +15,39 @@ import (
 const maxClientsInStatus = 5
 
 func newUpgradeCommand(app *application) *cobra.Command {
-	newRunner := func(getStatus func(*operator.Operator, context.Context) (operator.UpgradeStatus, error)) func(*cobra.Command, []string) error {
+	newRunner := func(getStatus func(context.Context, *operator.Operator) (operator.UpgradeStatus, error)) func(*cobra.Command, []string) error {
 		return app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-			status, err := getStatus(countryOperator, ctx)
+			status, err := getStatus(ctx, countryOperator)
 			if err == nil {
 				app.printUpgradeStatus(status)
 			}
 			return err
 		})
 	}
+	var excludesOutdatedClients bool
+	finalize := &cobra.Command{
+		Use:   "finalize COUNTRY",
+		Short: "Raise the feature level to this program's",
+		Long: `Needs every node to answer and to support the level. A witness on another country's node must support it too,
+if it answers. It cannot be undone: afterwards, nodes refuse the clients, views and nodes that lack the level with
+unsupported_version. So it also refuses while 'chainlog upgrade status' lists such a client of the last hour.`,
+		Example: "  chainlog upgrade finalize nl",
+		Args:    cobra.ExactArgs(1),
+		RunE: newRunner(func(ctx context.Context, countryOperator *operator.Operator) (operator.UpgradeStatus, error) {
+			return countryOperator.FinalizeUpgrade(ctx, excludesOutdatedClients)
+		}),
+	}
+	finalize.Flags().BoolVar(&excludesOutdatedClients, "exclude-outdated-clients", false, "raise the level although that cuts off the listed clients")
 	command := &cobra.Command{Use: "upgrade", Short: "Show or raise a country's feature level, or migrate its data"}
 	command.AddCommand(&cobra.Command{
 		Use:     "status COUNTRY",
 		Short:   "Print each node's and witness's version, the feature level, and the clients that are too old",
 		Example: "  chainlog upgrade status nl",
 		Args:    cobra.ExactArgs(1),
-		RunE:    newRunner((*operator.Operator).GetUpgradeStatus),
-	}, &cobra.Command{
-		Use:   "finalize COUNTRY",
-		Short: "Raise the feature level to this program's",
-		Long: `Needs every node to answer and to support the level, and waits until none has records to scan.
-A witness on another country's node must support it too, if it answers. It cannot be undone: afterwards,
-nodes refuse the clients, views and nodes that lack the level with unsupported_version. 'chainlog upgrade status' lists them.`,
-		Example: "  chainlog upgrade finalize nl",
-		Args:    cobra.ExactArgs(1),
-		RunE:    newRunner((*operator.Operator).FinalizeUpgrade),
-	}, newMigrateCommand(app))
+		RunE: newRunner(func(ctx context.Context, countryOperator *operator.Operator) (operator.UpgradeStatus, error) {
+			return countryOperator.GetUpgradeStatus(ctx)
+		}),
+	}, finalize, newMigrateCommand(app))
 	return command
 }
 

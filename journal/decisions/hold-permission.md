@@ -38,6 +38,19 @@ Such an event is still a release in every other respect: it does not move a ship
 A Writer whose key has several grants signs a plain release under one with the permission. One that fetched its grants before the rule learns of it at its first refused hold,
 so until then a plain release can go under the other grant. The hold then stays, which is the safe side.
 
+## `hold place` and `hold release`
+
+A hold in one port was invisible in the next. Every port that opened after its country's shard already includes that shard, with its events after the split, so `hold place` appends there.
+One append then covers any number of ports, later ones too. An append to each port would have missed those, and needed as many releases.
+The price is that an inspector needs its grant in the country's shard. `hold release` asks the views where the hold is open, so it also finds one that was appended to a port.
+
+Whole commands on a `dev` cluster with three shared cores, median of five, in ms:
+
+| Ports | `append` | `hold place` | `get 'nl/*'` | `hold release` |
+|---|---|---|---|---|
+| 1 | 37 | 50 | 69 | 93 |
+| 20 | 48 | 53 | 217 | 254 |
+
 ## Checks
 
 `TestHoldRuleMatchesAModel` runs 24 seeds of grants, revocations, rotations, checkpoints, rules and a port's opening against a model, restarts at each checkpoint, and proves each event.

@@ -76,7 +76,7 @@ func TestReleasedCountryUpgradesToTheRuleUnderLoad(t *testing.T) {
 	if result := f.Run("", "hold", "enforce", "nl/*", "--public-keys", f.getPublicKey("inspector"), "--prepare", filepath.Join(f.directory, "early.json")); !strings.Contains(result.String(), "feature level 5") {
 		t.Fatalf("expected a refusal before finalize: %s", result)
 	}
-	f.MustRun("", "upgrade", "finalize", "nl")
+	f.MustRun("", "upgrade", "finalize", "nl", "--exclude-outdated-clients") // The view was outdated until its restart.
 	waitForLoads()
 	if shards := fmt.Sprint(f.listShardsWithoutRule()); shards != "[nl nl/_registry nl/rtm]" {
 		t.Errorf("status names %s as without the rule, expected every shard", shards)

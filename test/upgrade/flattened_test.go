@@ -69,7 +69,7 @@ func TestLevel1CountryWithFlattenedCopiesMigratesUnderLoad(t *testing.T) {
 		writer.requireReceipts(t, cluster.ReadLog(entry.ShardName(writer.shard)))
 	}
 	requireOnlyKeptScannerAppends(t, cluster)
-	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "upgrade", "finalize", "nl", "--exclude-outdated-clients")
 	cluster.MustRun("", "get", "nl/ams", "copy-1")
 	cluster.MustRun("", "audit", "nl/*")
 }

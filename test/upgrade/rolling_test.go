@@ -177,8 +177,13 @@ func TestLatestReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	waitForResults(t, []*appendProcess{lateWriter})
 
-	for range 2 {
-		if status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", "upgrade", "finalize", "nl")); status.FeatureLevel != entry.LatestFeatureLevel || len(status.PendingFixes) > 0 {
+	if result := cluster.Run("", "upgrade", "finalize", "nl"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "--exclude-outdated-clients") {
+		t.Fatalf("expected a refusal while outdated clients run: %s", result)
+	}
+	waitForResults(t, []*appendProcess{lateWriter})
+	// A repeated command cuts off nobody, so it needs no flag.
+	for _, flags := range [][]string{{"--exclude-outdated-clients"}, nil} {
+		if status := harness.DecodeLine[operator.UpgradeStatus](t, cluster.MustRun("", append([]string{"upgrade", "finalize", "nl"}, flags...)...)); status.FeatureLevel != entry.LatestFeatureLevel || len(status.PendingFixes) > 0 {
 			t.Errorf("the status is %+v, expected the latest level", status)
 		}
 	}

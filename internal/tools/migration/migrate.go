@@ -46,7 +46,7 @@ type ShardResult struct {
 // Migrate returns once every shard is migrated. The failure of one shard does not stop the others.
 func (m Migrator) Migrate(ctx context.Context) error {
 	logClient, country := m.Operator.Client, m.Operator.Country
-	if _, err := m.Operator.RaiseFeatureLevel(ctx, entry.FeatureLevelProvedFacts); err != nil {
+	if _, err := m.Operator.RaiseFeatureLevel(ctx, entry.FeatureLevelProvedFacts, true); err != nil {
 		return err
 	}
 	// A port that opens during the run can inherit flattened copies, so the last check of the registry must list no new shard.

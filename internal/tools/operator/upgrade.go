@@ -119,8 +119,18 @@ func (s UpgradeStatus) checkNodeSupport(level entry.FeatureLevel) error {
 	return nil
 }
 
+// checkClientSupport fails if s lists an outdated client.
+func (s UpgradeStatus) checkClientSupport() error {
+	if len(s.OutdatedClients) == 0 {
+		return nil
+	}
+	return newUnsafeChangeError("%d clients of the last hour are too old for feature level %d, such as %s with key %s; see 'chainlog upgrade status %s'. "+
+		"Upgrade them and wait an hour, or cut off those that still run with --exclude-outdated-clients",
+		len(s.OutdatedClients), s.LatestFeatureLevel, s.OutdatedClients[0].Address, s.OutdatedClients[0].PublicKey, s.Country)
+}
+
 // FinalizeUpgrade is RaiseFeatureLevel to entry.LatestFeatureLevel. It refuses a country whose data of entry.FeatureLevelInitial is not migrated.
-func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
+func (o *Operator) FinalizeUpgrade(ctx context.Context, excludesOutdatedClients bool) (UpgradeStatus, error) {
 	state, err := o.Client.GetRegistry(ctx, o.Country)
 	if err != nil {
 		return UpgradeStatus{}, err
@@ -128,15 +138,18 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (UpgradeStatus, error) {
 	if state.NeedsMigration() && (state.IsUpgraded() || state.GetFeatureLevel() == entry.FeatureLevelInitial) {
 		return UpgradeStatus{}, newUnsafeChangeError("country %s has existed at feature level 1; run 'chainlog upgrade migrate %[1]s' first", o.Country)
 	}
-	return o.RaiseFeatureLevel(ctx, entry.LatestFeatureLevel)
+	return o.RaiseFeatureLevel(ctx, entry.LatestFeatureLevel, excludesOutdatedClients)
 }
 
-// RaiseFeatureLevel raises the country to level, unless it has that or a higher one.
+// RaiseFeatureLevel raises the country to level, unless it has that or a higher one. Without excludesOutdatedClients, it fails if a node lists any.
 // It waits until each node that answers has applied the level, and the backfill of its shards.
-func (o *Operator) RaiseFeatureLevel(ctx context.Context, level entry.FeatureLevel) (UpgradeStatus, error) {
+func (o *Operator) RaiseFeatureLevel(ctx context.Context, level entry.FeatureLevel, excludesOutdatedClients bool) (UpgradeStatus, error) {
 	status, err := o.GetUpgradeStatus(ctx)
 	if err == nil && status.FeatureLevel < level {
 		err = cmp.Or(status.checkNodeSupport(level), status.checkWitnessSupport(level))
+		if err == nil && !excludesOutdatedClients {
+			err = status.checkClientSupport()
+		}
 	}
 	if err == nil && status.FeatureLevel < level {
 		_, err = o.Client.Configure(ctx, o.Country, entry.SetFeatureLevel{Level: level})
