@@ -10,7 +10,7 @@ import (
 )
 
 func TestTooManyShardsAreRefusedBeforeAnyCountryIsWritten(t *testing.T) {
-	const maxShardCount = 993
+	const maxShardCount = 992
 	options := Options{Directory: t.TempDir(), Shards: []entry.ShardName{"de/ham"}}
 	for index := range maxShardCount + 1 {
 		options.Shards = append(options.Shards, entry.ShardName(fmt.Sprintf("nl/%c%c%c", 'a'+index/26/26, 'a'+index/26%26, 'a'+index%26)))

@@ -92,9 +92,9 @@ func (topology Topology) Validate() error {
 }
 
 // computeMaxShardCount returns how many shards fit in the registry's genesis. It is one entry, which also has
-// a change for the CA, one for the feature level, one for ProvesFacts, one for the registry's replicas, one for each node and one for any networks.
+// a change each for the CA, the feature level, ProvesFacts, HasHoldRule and the registry's replicas, one for each node and one for any networks.
 func (topology Topology) computeMaxShardCount() int {
-	return max(0, entry.MaxChanges-4-len(topology.Nodes)-min(len(topology.Networks), 1))
+	return max(0, entry.MaxChanges-5-len(topology.Nodes)-min(len(topology.Networks), 1))
 }
 
 // parseNames validates the topology, and returns its country and shards in canonical form.
