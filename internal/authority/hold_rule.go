@@ -1,8 +1,6 @@
 package authority
 
 import (
-	"slices"
-
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 )
@@ -43,7 +41,13 @@ func CheckHoldTypes(position uint64, events []entry.Event) *entry.Error {
 
 // HasPlainRelease reports whether one of events has a type that any grant may append, and that lifts a hold only under the permission.
 func HasPlainRelease(events []entry.Event) bool {
-	return slices.ContainsFunc(events, func(event entry.Event) bool { return holdtype.IsPlainRelease(event.Type) })
+	// A Writer derives the events' hashes meanwhile, so this loop must not copy an event.
+	for i := range events {
+		if holdtype.IsPlainRelease(events[i].Type) {
+			return true
+		}
+	}
+	return false
 }
 
 // LacksHoldPermission reports whether events, which grant authorizes, have a plain release that lifts no hold.
