@@ -140,12 +140,10 @@ func TestRecoverNamesARemovedNodeThatHasResumedItsShard(t *testing.T) {
 	})
 
 	removed.Stop()
-	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
-	var err error
-	if !strings.Contains(cluster.MustRun("", "read", "nl/rtm").Stdout, "interim") {
-		err = errors.New("the receipt of a stopped, removed node is lost, although no flag named it")
-	}
-	testutil.ExpectFailure(t, "no flag named it", err)
+	waitForRecoverRefusal(t, cluster, "the removed nodes "+removed.Name+" do not answer", "nl/rtm", "--head", heads)
+	harness.WaitUntil(t, "the country resumes with the named node", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", heads, "--lost-node", number).ExitCode == 0
+	})
 }
 
 // Only a damaged copy of the registry has the move of the port, and the removal of the node that the backup names for it.
@@ -161,6 +159,8 @@ func TestPortResumesAfterAMoveThatFollowsItsOnlyBackup(t *testing.T) {
 	receipts := appendForReceipts(t, cluster, 3)
 	cluster.MustRun("", "backup", "nl/*", directory)
 	cluster.MustRun("", "shard", "move", "nl/rtm", "--from", removed.Name, "--to", remaining.Name)
+	registered, _ := testutil.Must(cluster.Client.GetRegistry(harness.NewContext(t), "nl")).FindNodeByName(removed.Name)
+	removedNumber := fmt.Sprint("#", registered.Number)
 	cluster.MustRun("", "node", "drain", "nl", removed.Name)
 	cluster.MustRun("", "node", "remove", "nl", removed.Name)
 	size := testutil.Must(cluster.Client.GetConfirmedRegistry(harness.NewContext(t), "nl")).GetPosition()
@@ -184,13 +184,15 @@ func TestPortResumesAfterAMoveThatFollowsItsOnlyBackup(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the registry resumes", func() bool { return cluster.Run("", "recover", "nl/_registry", "--head", heads).ExitCode == 0 })
 	removed.Stop()
-	refusal := waitForRecoverOutcome(t, cluster, "restore a newer backup", "nl/rtm", "--head", heads)
+	refusal := waitForRecoverOutcome(t, cluster, "restore a newer backup", "nl/rtm", "--head", heads, "--lost-node", removedNumber)
 	testutil.ExpectFailure(t, "restore a newer backup", refusal)
 
 	cluster.MustRun("", "backup", "nl/_registry", directory)
 	wipeNodes(t, remaining)
 	restoreOnNode(cluster, remaining, directory)
 	cluster.MustStart(remaining)
-	harness.WaitUntil(t, "the country resumes", func() bool { return cluster.Run("", "recover", "nl/*", "--head", heads).ExitCode == 0 })
+	harness.WaitUntil(t, "the country resumes", func() bool {
+		return cluster.Run("", "recover", "nl/*", "--head", heads, "--lost-node", removedNumber).ExitCode == 0
+	})
 	requireReceiptsInLog(t, cluster, receipts)
 }

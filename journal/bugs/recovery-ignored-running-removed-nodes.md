@@ -1,4 +1,4 @@
-# A recovery gave up the receipts of running, removed nodes (partly open)
+# A recovery gave up the receipts of running, removed nodes
 
 **Found by** an independent model-run test of the fix for [a shard that resumed before its registry](shard-resumed-before-its-registry.md).
 
@@ -23,10 +23,12 @@ A node with `access=read-only`, which feature level 1 requires, had also skipped
 
 **Tests** of the third fix: `TestRegistryRecoveryNamesARemovedNodeThatFollowsAShorterRegistry` and `TestRecoverWithAReadOnlyStoreNamesARemovedNode`. The registry's recovery can now also wait 3 s for a removed node's address.
 
-**Still open.** A removed node that is stopped or cut off, or has restarted since it learned of its removal, counts as lost without a flag. So does one that the root keys have removed, beside a read-only store.
-`TestRecoverNamesARemovedNodeThatHasResumedItsShard` ends with this expected failure. No other node has a trace of those receipts. Two designs were considered, and not built:
+**Fourth fix.** A removed node that was stopped or cut off, or had restarted since it learned of its removal, still counted as lost without a flag, and no other node has a trace of its receipts.
+A recovery with `--head` or `--accept-loss-after` now needs `--lost-node` for each silent removed node. `TestRecoverNamesARemovedNodeThatHasResumedItsShard` ends with that case.
 
-- `--lost-node` for every silent removed node would close it, but adds a flag to every restore of a country that has ever replaced a node, which would teach operators to give it unread.
-- A status from an unlisted node would cover the restarted one. Nodes with an older registry would take that answer for a listed node's, and the restart itself still leaves a gap.
+- That had been rejected, since it adds a flag to every restore of a country that has ever removed a node, and may teach operators to give it unread. A silent loss is worse.
+- A country whose registry has never been recovered needs no flag, so the restore of one shard after `node replace` is unchanged. A first version lacked that exception.
+- The nodes that `restore --topology` has replaced need no flag: the root keys have given them up, after its own check of their majorities.
+- A status from an unlisted node would cover only the restarted one.
 
 Keeping both histories is impossible, since they use the same positions.

@@ -51,8 +51,9 @@ func fetchFormerStatus(ctx context.Context, former entry.Node) *api.GetStatusRes
 	return status
 }
 
-// checkRemovedNodes fails if a removed node outside lostNodes answers, and may have receipts that the recovery of the named shard gives up.
-func (n *Node) checkRemovedNodes(ctx context.Context, version *registrycopy.Version, name entry.ShardName, lostNodes []uint16) error {
+// checkRemovedNodes fails if a removed node outside lostNodes may have receipts that the recovery of the named shard gives up.
+// If the recovery acceptsLoss, and the registry has been lost too, that includes each silent node: an older registry may have resumed there.
+func (n *Node) checkRemovedNodes(ctx context.Context, version *registrycopy.Version, name entry.ShardName, lostNodes []uint16, acceptsLoss bool) error {
 	ctx, cancel := context.WithTimeout(ctx, registryCopyTimeout)
 	defer cancel()
 	definition, _ := version.GetShard(name)
@@ -68,18 +69,28 @@ func (n *Node) checkRemovedNodes(ctx context.Context, version *registrycopy.Vers
 		probes.Go(func() { statuses[i] = fetchFormerStatus(ctx, node) })
 	}
 	probes.Wait()
-	var names, numbers, shards []string
+	mayHaveResumed := acceptsLoss && (name.IsRegistry() || version.GetEpochNumber() > 0)
+	var runningNames, silentNames, numbers, shards []string
 	for i, node := range removed {
-		if found := listConflictingReplicas(version, name, statuses[i]); len(found) > 0 {
-			names, numbers, shards = append(names, node.Name), append(numbers, fmt.Sprint("#", node.Number)), append(shards, found...)
+		switch found := listConflictingReplicas(version, name, statuses[i]); {
+		case len(found) > 0:
+			runningNames, shards = append(runningNames, node.Name), append(shards, found...)
+		// The root keys have given up a replaced node already.
+		case statuses[i] == nil && mayHaveResumed && !slices.Contains(version.ReplacedNodes, node.Number):
+			silentNames = append(silentNames, node.Name)
+		default:
+			continue
 		}
+		numbers = append(numbers, fmt.Sprint("#", node.Number))
 	}
-	if len(names) == 0 {
-		return nil
+	if slices.Sort(shards); len(runningNames) > 0 {
+		return entry.Errorf(entry.CodeUnsafeChange, "the removed nodes %s still run with a replica of %s, and may hold receipts that this history would lack; "+
+			"copy their disks, and to give those receipts up add --lost-node '%s'", strings.Join(runningNames, ","), strings.Join(slices.Compact(shards), ","), strings.Join(numbers, ","))
+	} else if len(silentNames) > 0 {
+		return entry.Errorf(entry.CodeUnsafeChange, "the removed nodes %s do not answer, and hold receipts that this history would lack if an older backup has resumed on them; "+
+			"in that case copy their disks, and in either case add --lost-node '%s'", strings.Join(silentNames, ","), strings.Join(numbers, ","))
 	}
-	slices.Sort(shards)
-	return entry.Errorf(entry.CodeUnsafeChange, "the removed nodes %s still run with a replica of %s, and may hold receipts that this history would lack; "+
-		"copy their disks, and to give those receipts up add --lost-node '%s'", strings.Join(names, ","), strings.Join(slices.Compact(shards), ","), strings.Join(numbers, ","))
+	return nil
 }
 
 // listConflictingReplicas returns the replicas in a removed node's status that refuse the recovery of the named shard. A data

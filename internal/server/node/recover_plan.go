@@ -41,7 +41,7 @@ func (n *Node) prepareRecovery(ctx context.Context, hosted *hostedShard, message
 	}
 	version := n.registry.GetVersion()
 	evidence.MissingStoreErr, evidence.DamagedCopies = n.checkPeerStores(statuses), n.listDamagedRegistryCopies(statuses)
-	evidence.RemovedNodesErr = n.checkRemovedNodes(ctx, version, hosted.GetName(), lostNodes)
+	evidence.RemovedNodesErr = n.checkRemovedNodes(ctx, version, hosted.GetName(), lostNodes, len(message.Heads) > 0 || message.AcceptLossAfter != nil)
 	if !hosted.GetName().IsRegistry() {
 		position, hasLeader := n.findRegistryLeader(statuses)
 		evidence.MayLackRegistryEntries, evidence.IsRegistryRefused = !hasLeader || version.Size < position, message.IsRegistryRefused
