@@ -6,8 +6,8 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
-// Earlier releases read versions 1 to 3. They would drop an evicted position, ignore packed checkpoint states, or take proved facts for damage.
-func TestStateHasVersion4BeforeAndAfterASegmentIsEvicted(t *testing.T) {
+// Earlier releases read versions 1 to 4. They would drop an evicted position, ignore packed checkpoint states, or take newer entries for damage.
+func TestStateHasVersion5BeforeAndAfterASegmentIsEvicted(t *testing.T) {
 	f := newArchiveFixture(t, newHistory(t, 22).extend(500), 1, 500)
 	requireVersion := func(expected byte) {
 		t.Helper()
@@ -18,8 +18,8 @@ func TestStateHasVersion4BeforeAndAfterASegmentIsEvicted(t *testing.T) {
 			t.Fatalf("the state file has version %d, expected %d", version[0], expected)
 		}
 	}
-	requireVersion(4)
+	requireVersion(5)
 	f.checkSettled()
 	f.restartReplica(0)
-	requireVersion(4)
+	requireVersion(5)
 }
