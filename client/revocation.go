@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/keyhistory"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 )
@@ -33,7 +32,7 @@ func (c *Client) Revoke(ctx context.Context, pattern entry.ShardName, key entry.
 		// The key may hold grants only in a shard that did not answer, so another one keeps the revocation for it.
 		if substitute := revocation.substitute.Load(); substitute != nil && !revocation.isSaved.Load() &&
 			slices.ContainsFunc(results, func(result Result) bool { return isUnreachable(result.Err) }) {
-			results = append(results, setShard(*substitute, revocation.submitTo(ctx, *substitute, nil))...)
+			results = append(results, setShard(*substitute, revocation.submitTo(ctx, *substitute))...)
 		}
 		for index := range results {
 			if revocation.isSaved.Load() && revocation.fields.Country != "" && isUnreachable(results[index].Err) {
@@ -59,10 +58,8 @@ func isUnreachable(err error) bool {
 // keyRevocation is the state of one Revoke, which its shards share.
 type keyRevocation struct {
 	client *Client
-	// fields lacks the signer and the former keys.
+	// fields lacks the signer.
 	fields entry.RevokeKey
-	// sourceShards can have the originals of flattened copies that the revocation's scope includes.
-	sourceShards []entry.ShardName
 	// savedEntries maps the digest of each saved entry to that *entry.Entry.
 	savedEntries sync.Map
 	isSaved      atomic.Bool
@@ -80,31 +77,12 @@ func (c *Client) newKeyRevocation(ctx context.Context, pattern entry.ShardName, 
 	if err == nil {
 		revocation.fields.ScopeID, err = c.GetShardID(ctx, scope)
 	}
-	if err != nil {
-		return nil, err
-	}
-	state, err := c.GetCachedRegistry(ctx, scope.GetCountry())
-	if err == nil && revocation.fields.Country != "" {
-		revocation.sourceShards = keyhistory.ListSourceShards(state)
-	}
 	return revocation, err
 }
 
-// listFormerKeys returns the former keys for the entry of shard. Each shard gets only those that it has reported, so
-// that none waits for another. The nodes pass on every distinct entry.
-func (r *keyRevocation) listFormerKeys(shard entry.ShardName, described *api.RevokedKey) (formerKeys []entry.PublicKey) {
-	for _, key := range described.GetFormerKeys() {
-		if len(key) == len(entry.PublicKey{}) && slices.Contains(r.sourceShards, shard) {
-			formerKeys = append(formerKeys, entry.PublicKey(key))
-		}
-	}
-	return formerKeys
-}
-
 // buildEntry returns the unsigned entry for the root keys.
-func (r *keyRevocation) buildEntry(formerKeys []entry.PublicKey) entry.Entry {
+func (r *keyRevocation) buildEntry() entry.Entry {
 	fields := r.fields
-	fields.FormerKeys = formerKeys
 	return entry.Entry{Kind: entry.KindRevokeKey, RevokeKey: &fields}
 }
 
@@ -133,10 +111,6 @@ func (c *Client) describeRevokedKey(ctx context.Context, shard entry.ShardName, 
 	merged := &api.RevokedKey{}
 	proto.Merge(merged, states[0].revokedKey)
 	for _, state := range states[1:] {
-		// A replica without history cannot omit a stranger's key. The nodes report a copy that an omission leaves live.
-		merged.FormerKeys = slices.DeleteFunc(merged.FormerKeys, func(key []byte) bool {
-			return !slices.ContainsFunc(state.revokedKey.GetFormerKeys(), func(other []byte) bool { return slices.Equal(key, other) })
-		})
 		merged.HasHeldGrant = merged.HasHeldGrant || state.revokedKey.GetHasHeldGrant()
 		merged.HasSubstitute = merged.HasSubstitute || state.revokedKey.GetHasSubstitute()
 		merged.ReinstatementRefusal = cmp.Or(merged.ReinstatementRefusal, state.revokedKey.GetReinstatementRefusal())
@@ -160,27 +134,25 @@ func (c *Client) ListMissedGrants(ctx context.Context, shard entry.ShardName) (p
 }
 
 // findEarlier returns a saved revocation that makes r redundant in a shard where it would end no grant, or nil.
-func (r *keyRevocation) findEarlier(shard entry.ShardName, described *api.RevokedKey) []byte {
+func (r *keyRevocation) findEarlier(described *api.RevokedKey) []byte {
 	for index, earlier := range slices.Backward(described.GetRevocations()) {
 		decoded, err := entry.Decode(earlier.GetEntry())
-		isUnlisted := func(key entry.PublicKey) bool { return !slices.Contains(decoded.RevokeKey.FormerKeys, key) }
 		if err == nil && decoded.RevokeKey != nil && !earlier.GetIsReinstated() && !slices.Contains(described.GetPartialIndexes(), uint32(index)) &&
-			(decoded.RevokeKey.Country != "" || r.fields.Country == "") &&
-			!slices.ContainsFunc(r.listFormerKeys(shard, described), isUnlisted) {
+			(decoded.RevokeKey.Country != "" || r.fields.Country == "") {
 			return earlier.GetEntry()
 		}
 	}
 	return nil
 }
 
-// isNeededIn reports whether r would end a grant of shard, or bar a key that it has known and that holds no live grant there.
-func (r *keyRevocation) isNeededIn(shard entry.ShardName, described *api.RevokedKey, liveGrantCount int) bool {
+// isNeededIn reports whether r would end a grant of the described shard, or bar a key that it has known and that holds no live grant there.
+func (r *keyRevocation) isNeededIn(described *api.RevokedKey, liveGrantCount int) bool {
 	isKnown := described.GetHasHeldGrant() || described.GetHasSubstitute() || len(described.GetPartialIndexes()) > 0
-	return described.GetTargetCount() > 0 || described.GetCanSign() && isKnown && liveGrantCount == 0 && r.findEarlier(shard, described) == nil
+	return described.GetTargetCount() > 0 || described.GetCanSign() && isKnown && liveGrantCount == 0 && r.findEarlier(described) == nil
 }
 
-func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName, formerKeys []entry.PublicKey) []Result {
-	signed := r.buildEntry(formerKeys)
+func (r *keyRevocation) submitTo(ctx context.Context, shard entry.ShardName) []Result {
+	signed := r.buildEntry()
 	signed.RevokeKey.Signer = r.client.getIssuerKey(ctx, shard)
 	signed.Sign(entry.Hash{}, r.client.signer)
 	results := r.client.SubmitNew(ctx, shard, signed.Encode())
@@ -201,10 +173,10 @@ func (r *keyRevocation) appendTo(ctx context.Context, shard entry.ShardName) (re
 	if described.GetCanSign() && r.fields.Country != "" && (!shard.IsRegistry() || r.substitute.Load() == nil) {
 		r.substitute.Store(&shard)
 	}
-	switch earlier := r.findEarlier(shard, described); {
+	switch earlier := r.findEarlier(described); {
 	case err != nil:
-	case r.isNeededIn(shard, described, len(remaining)):
-		if results = r.submitTo(ctx, shard, r.listFormerKeys(shard, described)); isUnreachable(results[0].Err) {
+	case r.isNeededIn(described, len(remaining)):
+		if results = r.submitTo(ctx, shard); isUnreachable(results[0].Err) {
 			return results
 		}
 	case earlier != nil:
@@ -245,22 +217,21 @@ func (c *Client) PlanRootRevocation(ctx context.Context, pattern entry.ShardName
 		return nil, err
 	}
 	shards = includeRegistry(pattern, shards)
-	formerKeys, entries := make([][]entry.PublicKey, len(shards)), make([][]entry.Entry, len(shards))
+	entries := make([][]entry.Entry, len(shards))
 	failures := MapShards(shards, func(shard entry.ShardName) (err error) {
 		index := slices.Index(shards, shard)
 		if entries[index], err = c.PlanRevocation(ctx, shard, key); err != nil {
 			return err
 		}
 		described, err := c.describeRevokedKey(ctx, shard, entry.PublicKey{}, key)
-		if revocation.isNeededIn(shard, described, len(entries[index])) {
-			formerKeys[index] = revocation.listFormerKeys(shard, described)
-			entries[index] = []entry.Entry{revocation.buildEntry(formerKeys[index])}
+		if revocation.isNeededIn(described, len(entries[index])) {
+			entries[index] = []entry.Entry{revocation.buildEntry()}
 		}
 		return err
 	})
 	isForwarded := revocation.fields.Country != ""
 	if index := slices.Index(failures, nil); isForwarded && index >= 0 && slices.ContainsFunc(failures, isUnreachable) {
-		entries[index] = []entry.Entry{revocation.buildEntry(formerKeys[index])}
+		entries[index] = []entry.Entry{revocation.buildEntry()}
 	} else if err := errors.Join(failures...); err != nil {
 		return nil, err
 	}

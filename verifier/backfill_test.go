@@ -150,33 +150,15 @@ func TestFormerKeyVectorsAreFrozen(t *testing.T) {
 	requireFrozenLogs(t, formerKeyVectorsPath, log, port)
 }
 
-func TestOnlyOperatorsListFormerKeysAndNoneThatABrokerAssigned(t *testing.T) {
+func TestOnlyOperatorsListFormerKeys(t *testing.T) {
 	log := logtest.NewCountry(t, "nl").CreateShard("nl")
 	log.TrackKeys()
 	broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
-	terminal := requireGrantVerdict(t, broker, "rival", "rival", 1, "")
-	broker.Rotate(terminal, logtest.NewSigner("terminal"))
-	for _, name := range []string{"revoked", "later", "current"} {
-		terminal.Rotate(terminal, logtest.NewSigner(name))
-	}
-	log.Admin.Rotate(broker, logtest.NewSigner("successor"))
 	state := log.CopyVerifier()
-	for _, test := range []struct {
-		signer   *logtest.Writer
-		name     string
-		expected []entry.PublicKey
-	}{
-		{log.Admin, "revoked", listNamedKeys("terminal")},
-		{log.Admin, "successor", listNamedKeys("broker")},
-		{log.Admin, "broker", nil},
-		{broker, "revoked", nil},
-	} {
-		if keys := state.GetRevocations().ListRevocationFormerKeys(getNamedKey(test.name), test.signer.GetPublicKey(), state.GetTimestamp()); !slices.Equal(keys, test.expected) {
-			t.Errorf("key %q under grant %d has the former keys %v, expected %v", test.name, test.signer.Grant, keys, test.expected)
-		}
-		prepared := verifier.Prepare(state.GetShardID(), [][]byte{signWithFormerKeys(test.signer, test.name, "rival")})
-		if err := state.CheckAuthority(&prepared[0], state.GetTimestamp()); (err == nil) != (test.signer == log.Admin) {
-			t.Errorf("admission under grant %d returned %v, expected a refusal only for the broker", test.signer.Grant, err)
+	for _, signer := range []*logtest.Writer{log.Admin, broker} {
+		prepared := verifier.Prepare(state.GetShardID(), [][]byte{signWithFormerKeys(signer, "revoked", "rival")})
+		if err := state.CheckAuthority(&prepared[0], state.GetTimestamp()); (err == nil) != (signer == log.Admin) {
+			t.Errorf("admission under grant %d returned %v, expected a refusal only for the broker", signer.Grant, err)
 		}
 	}
 }
@@ -211,47 +193,6 @@ func TestRevocationWithoutFormerKeysDoesNotHideAReplacedSigner(t *testing.T) {
 	requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "successor", "broker")), "")
 	if count := countMissedGrants(); count != 0 {
 		t.Fatalf("got %d missed grants after the new operator has signed, expected 0", count)
-	}
-}
-
-func TestFormerKeyOfAnotherLiveBrokerIsNotSuggested(t *testing.T) {
-	for _, rotator := range []string{"operator", "broker", "nobody"} {
-		t.Run("rotated by "+rotator, func(t *testing.T) {
-			log, copied := newLogWithLinkedCopy(t)
-			broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
-			if signer := map[string]*logtest.Writer{"operator": log.Admin, "broker": broker}[rotator]; signer != nil {
-				signer.Rotate(broker, logtest.NewSigner("successor"))
-			}
-			child := requireGrantVerdict(t, requireGrantVerdict(t, log.Admin, "rival", "rival", 2, ""), "broker", "broker", 1, "")
-			child.Rotate(child, logtest.NewSigner("intermediate"))
-			child.Rotate(child, logtest.NewSigner("revoked"))
-			state := log.CopyVerifier()
-			keys := state.GetRevocations().ListRevocationFormerKeys(getNamedKey("revoked"), log.Admin.GetPublicKey(), state.GetTimestamp())
-			if expected := listNamedKeys("intermediate"); !slices.Equal(keys, expected) {
-				t.Fatalf("the former keys are %v, expected %v", keys, expected)
-			}
-			requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked", "intermediate")), "")
-			requireFillerVerdict(t, child, entry.CodeGrantRevoked)
-			requireFillerVerdict(t, copied, "")
-		})
-	}
-}
-
-// The broker's key gets a second grant from the operator, and rotates it to a key that the operator revokes. Nodes
-// admit that grant before the broker's replacement, and earlier releases have admitted it afterwards too.
-func TestRevocationOfASecondGrantDoesNotEndTheCopiesOfItsBroker(t *testing.T) {
-	for _, isReplacedFirst := range []bool{true, false} {
-		log, copied := newLogWithLinkedCopy(t)
-		broker := requireGrantVerdict(t, log.Admin, "broker", "broker", 2, "")
-		if isReplacedFirst {
-			log.Admin.Rotate(broker, logtest.NewSigner("successor"))
-		}
-		second := requireGrantVerdict(t, log.Admin, "broker", "another subject", 1, "")
-		if second.Rotate(second, logtest.NewSigner("revoked")); !isReplacedFirst {
-			log.Admin.Rotate(broker, logtest.NewSigner("successor"))
-		}
-		requireVerdict(t, log.AppendData(signWithFormerKeys(log.Admin, "revoked")), "")
-		testutil.ExpectFailure(t, "has ended", checkGrantIsLive(log, copied.Grant))
 	}
 }
 

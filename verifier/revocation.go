@@ -27,7 +27,6 @@ type Revocations interface {
 	GetCoverage(revocation *Revocation, issuerPosition uint64) authority.Coverage
 	CheckBars(revocations []*Revocation, issuerPosition uint64) *entry.Error
 	HasCurrentSigner(e *entry.Entry, timestamp int64) bool
-	ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) []entry.PublicKey
 	ListRevocationTargets(revocation *entry.RevokeKey, timestamp int64) []*Grant
 	ListMissedGrants(revocation *Revocation, timestamp int64) []*Grant
 	CheckMissedGrants(revocation *Revocation, issuerPosition uint64, timestamp int64) *entry.Error

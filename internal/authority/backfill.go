@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -139,32 +138,6 @@ func (s *State) listPrecedingKeys(grant *Grant, key entry.PublicKey) []entry.Pub
 		return keys[:index]
 	}
 	return keys
-}
-
-// ListRevocationFormerKeys returns the FormerKeys for a revocation of key by signer. The oldest come first, since copies
-// precede the backfill. Only the root keys and operators get any: no other signer is an ancestor of a flattened copy.
-// It omits a key whose copies belong to a live second-level grant that key does not control.
-func (s *State) ListRevocationFormerKeys(key, signer entry.PublicKey, timestamp int64) (formerKeys []entry.PublicKey) {
-	grants := s.listControlledGrants(key)
-	slices.SortFunc(grants, func(a, b *Grant) int { return cmp.Compare(a.Position, b.Position) })
-	isOperatorOrRoot := func(ancestor *Grant) bool {
-		return ancestor.PublicKey == signer && len(ancestor.Issuers) < 2 && ancestor.IsLive(timestamp)
-	}
-	isOtherBroker := func(grant *Grant) bool {
-		return grant.IsFromOperator() && grant.CanDelegate() && grant.IsLive(timestamp) && !slices.Contains(grants, grant)
-	}
-	for _, grant := range grants {
-		if key == signer || !grant.CanDelegate() || !slices.ContainsFunc(s.ListPath(grant.Parent), isOperatorOrRoot) {
-			continue
-		}
-		for _, formerKey := range s.listPrecedingKeys(grant, key) {
-			if len(formerKeys) < entry.MaxRevocationFormerKeys && !slices.Contains(formerKeys, formerKey) &&
-				!slices.ContainsFunc(s.byKey[formerKey], isOtherBroker) && !slices.ContainsFunc(s.byFormerKey[formerKey], isOtherBroker) {
-				formerKeys = append(formerKeys, formerKey)
-			}
-		}
-	}
-	return formerKeys
 }
 
 // HasIssuerKeys reports whether a backfill has recorded the grant at position as a flattened copy.

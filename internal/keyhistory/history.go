@@ -84,15 +84,12 @@ type Original struct {
 
 // ListOriginals returns the delegated grants of the shard with state, in ascending order of position. A key is no
 // issuer key if the holder has a live grant with that subject which is not below it. The former keys of an
-// ancestor count only if they control it, and those of a live one only with includesFormerKeys.
-func (h History) ListOriginals(state *verifier.Verifier, includesFormerKeys bool) (originals []Original) {
+// ancestor count only if they control it.
+func (h History) ListOriginals(state *verifier.Verifier) (originals []Original) {
 	positions, keysBelow := slices.Sorted(maps.Keys(h)), map[uint64][]entry.PublicKey{}
 	for _, position := range positions {
 		if parent := h[position].Parent; parent != entry.GenesisPosition && h[parent] != nil && keysBelow[parent] == nil {
 			keys := slices.Clone(h[parent].Keys[h[parent].replacedCount:])
-			if _, isLive := state.FindLiveGrant(parent); isLive && !includesFormerKeys {
-				keys = keys[len(keys)-1:]
-			}
 			slices.Reverse(keys)
 			keysBelow[parent] = slices.Concat(keys[:1], keysBelow[h[parent].Parent], keys[1:])
 		}

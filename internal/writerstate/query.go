@@ -45,7 +45,6 @@ type Query struct {
 	openedAt         uint64
 	inheritedCreator uint64
 	revokedKey       *api.RevokedKey
-	hasFinalBackfill bool
 }
 
 // NewQuery copies from state what request asks about key.
@@ -81,7 +80,6 @@ func NewQuery(state *verifier.Verifier, key entry.PublicKey, request *api.GetWri
 	case 0:
 	case len(key):
 		q.revokedKey = q.describeRevokedKey(state.GetRevocations(), entry.PublicKey(request.RevokedKey))
-		q.hasFinalBackfill = state.GetRevocations().HasFinalBackfill()
 	default:
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "revoked_key has %d bytes, expected %d", len(request.RevokedKey), len(key))
 	}

@@ -19,9 +19,6 @@ func (q *Query) describeRevokedKey(state verifier.Revocations, revokedKey entry.
 	})
 	targets := state.ListRevocationTargets(&entry.RevokeKey{PublicKey: revokedKey, Signer: q.key}, q.timestamp)
 	described := &api.RevokedKey{CanSign: canSign, TargetCount: uint64(len(targets))}
-	for _, formerKey := range state.ListRevocationFormerKeys(revokedKey, q.key, q.timestamp) {
-		described.FormerKeys = append(described.FormerKeys, formerKey[:])
-	}
 	described.Revocations, described.PartialIndexes = listCoveringRevocations(state, state.ListRevocationsOf(revokedKey), q.listIssuers(), false)
 	return described
 }
@@ -110,12 +107,6 @@ func (q *Query) completeRevokedKey(history History) *api.RevokedKey {
 		return q.revokedKey
 	}
 	tenures, err := history.listTenures(entry.PublicKey(q.request.RevokedKey), q.position)
-	if err == nil {
-		q.revokedKey.FormerKeys = slices.DeleteFunc(q.revokedKey.FormerKeys, func(formerKey []byte) bool {
-			canHaveCopies, err := q.canHaveCopies(history, entry.PublicKey(formerKey), tenures)
-			return err == nil && !canHaveCopies
-		})
-	}
 	q.revokedKey.HasHeldGrant = len(tenures) > 0 || err != nil
 	q.revokedKey.HasNeverDelegated = err == nil && !slices.ContainsFunc(tenures, func(held tenure) bool {
 		issued, err := history.readAssignment(held.grant)

@@ -95,8 +95,6 @@ type GetStatusResponse struct {
 	// True from a start on a new or damaged disk until a majority of the registry
 	// has answered. The node cannot found a shard that is created meanwhile.
 	IsAwaitingRegistry bool `protobuf:"varint,9,opt,name=is_awaiting_registry,json=isAwaitingRegistry,proto3" json:"is_awaiting_registry,omitempty"`
-	// Always true. Release c66c6c60ddc0 moves no replica to a node without it.
-	SupportsSpellings bool `protobuf:"varint,10,opt,name=supports_spellings,json=supportsSpellings,proto3" json:"supports_spellings,omitempty"`
 	// The version of the node's program, and the highest feature level that it supports.
 	Version         string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	MaxFeatureLevel uint32 `protobuf:"varint,41,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
@@ -109,8 +107,6 @@ type GetStatusResponse struct {
 	LacksObjectStore bool `protobuf:"varint,45,opt,name=lacks_object_store,json=lacksObjectStore,proto3" json:"lacks_object_store,omitempty"`
 	// True if the node has a `second_object_store`. Earlier releases omit it.
 	HasSecondObjectStore *bool `protobuf:"varint,46,opt,name=has_second_object_store,json=hasSecondObjectStore,proto3,oneof" json:"has_second_object_store,omitempty"`
-	// True if the node has an `object_store` without `access=read-only`.
-	HasWritableObjectStore bool `protobuf:"varint,56,opt,name=has_writable_object_store,json=hasWritableObjectStore,proto3" json:"has_writable_object_store,omitempty"`
 	// With list_stored_shards: true if the node's quarantine has a damaged copy of the registry.
 	HasDamagedRegistryCopy bool `protobuf:"varint,63,opt,name=has_damaged_registry_copy,json=hasDamagedRegistryCopy,proto3" json:"has_damaged_registry_copy,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -217,13 +213,6 @@ func (x *GetStatusResponse) GetIsAwaitingRegistry() bool {
 	return false
 }
 
-func (x *GetStatusResponse) GetSupportsSpellings() bool {
-	if x != nil {
-		return x.SupportsSpellings
-	}
-	return false
-}
-
 func (x *GetStatusResponse) GetVersion() string {
 	if x != nil {
 		return x.Version
@@ -262,13 +251,6 @@ func (x *GetStatusResponse) GetLacksObjectStore() bool {
 func (x *GetStatusResponse) GetHasSecondObjectStore() bool {
 	if x != nil && x.HasSecondObjectStore != nil {
 		return *x.HasSecondObjectStore
-	}
-	return false
-}
-
-func (x *GetStatusResponse) GetHasWritableObjectStore() bool {
-	if x != nil {
-		return x.HasWritableObjectStore
 	}
 	return false
 }
@@ -2067,7 +2049,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x17chainlog/v1/admin.proto\x12\vchainlog.v1\"X\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12,\n" +
-	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\xf8\x06\n" +
+	"\x12list_stored_shards\x18\x02 \x01(\bR\x10listStoredShards\"\x9a\x06\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12%\n" +
@@ -2080,18 +2062,16 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\a \x01(\x04R\tsentBytes\x12#\n" +
 	"\rstored_shards\x18\b \x03(\tR\fstoredShards\x120\n" +
-	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12-\n" +
-	"\x12supports_spellings\x18\n" +
-	" \x01(\bR\x11supportsSpellings\x12\x18\n" +
+	"\x14is_awaiting_registry\x18\t \x01(\bR\x12isAwaitingRegistry\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12*\n" +
 	"\x11max_feature_level\x18) \x01(\rR\x0fmaxFeatureLevel\x12#\n" +
 	"\rfeature_level\x18* \x01(\rR\ffeatureLevel\x12F\n" +
 	"\x10outdated_clients\x18+ \x03(\v2\x1b.chainlog.v1.OutdatedClientR\x0foutdatedClients\x12,\n" +
 	"\x12lacks_object_store\x18- \x01(\bR\x10lacksObjectStore\x12:\n" +
 	"\x17has_second_object_store\x18. \x01(\bH\x00R\x14hasSecondObjectStore\x88\x01\x01\x129\n" +
-	"\x19has_writable_object_store\x188 \x01(\bR\x16hasWritableObjectStore\x129\n" +
 	"\x19has_damaged_registry_copy\x18? \x01(\bR\x16hasDamagedRegistryCopyB\x1a\n" +
-	"\x18_has_second_object_store\"n\n" +
+	"\x18_has_second_object_storeJ\x04\b\n" +
+	"\x10\vJ\x04\b8\x109\"n\n" +
 	"\x0eOutdatedClient\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +

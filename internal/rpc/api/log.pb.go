@@ -1218,10 +1218,8 @@ type RevokedKey struct {
 	HasHeldGrant bool `protobuf:"varint,3,opt,name=has_held_grant,json=hasHeldGrant,proto3" json:"has_held_grant,omitempty"`
 	// The last 1,000 revocations of the key that apply to the grants that public_key issues.
 	Revocations []*KeyRevocation `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	// Whether it has never held one with the grant permission. It is false on a replica without the history.
+	// Whether it has never held one with the grant permission. It is false on a replica without the history. Only release 8709d7a4 reads it.
 	HasNeverDelegated bool `protobuf:"varint,5,opt,name=has_never_delegated,json=hasNeverDelegated,proto3" json:"has_never_delegated,omitempty"`
-	// The former keys that a revocation for the country lists, to end flattened copies in other shards.
-	FormerKeys [][]byte `protobuf:"bytes,120,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// The last 1,000 revocations that apply to those grants only by what this node knows of other shards. Replicas may differ.
 	PooledRevocations []*KeyRevocation `protobuf:"bytes,121,rep,name=pooled_revocations,json=pooledRevocations,proto3" json:"pooled_revocations,omitempty"`
 	// The indexes of those of revocations that leave some issuer at or below public_key free to grant the key.
@@ -1298,13 +1296,6 @@ func (x *RevokedKey) GetHasNeverDelegated() bool {
 		return x.HasNeverDelegated
 	}
 	return false
-}
-
-func (x *RevokedKey) GetFormerKeys() [][]byte {
-	if x != nil {
-		return x.FormerKeys
-	}
-	return nil
 }
 
 func (x *RevokedKey) GetPooledRevocations() []*KeyRevocation {
@@ -3606,20 +3597,18 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRule\x1a=\n" +
 	"\x0fParentKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe3\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc8\x03\n" +
 	"\n" +
 	"RevokedKey\x12\x19\n" +
 	"\bcan_sign\x18\x01 \x01(\bR\acanSign\x12!\n" +
 	"\ftarget_count\x18\x02 \x01(\x04R\vtargetCount\x12$\n" +
 	"\x0ehas_held_grant\x18\x03 \x01(\bR\fhasHeldGrant\x12<\n" +
 	"\vrevocations\x18\x04 \x03(\v2\x1a.chainlog.v1.KeyRevocationR\vrevocations\x12.\n" +
-	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\x12\x1f\n" +
-	"\vformer_keys\x18x \x03(\fR\n" +
-	"formerKeys\x12I\n" +
+	"\x13has_never_delegated\x18\x05 \x01(\bR\x11hasNeverDelegated\x12I\n" +
 	"\x12pooled_revocations\x18y \x03(\v2\x1a.chainlog.v1.KeyRevocationR\x11pooledRevocations\x12'\n" +
 	"\x0fpartial_indexes\x18z \x03(\rR\x0epartialIndexes\x12%\n" +
 	"\x0ehas_substitute\x18{ \x01(\bR\rhasSubstitute\x12G\n" +
-	"\x15reinstatement_refusal\x18| \x01(\v2\x12.chainlog.v1.ErrorR\x14reinstatementRefusal\"J\n" +
+	"\x15reinstatement_refusal\x18| \x01(\v2\x12.chainlog.v1.ErrorR\x14reinstatementRefusalJ\x04\bx\x10y\"J\n" +
 	"\rKeyRevocation\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12#\n" +
 	"\ris_reinstated\x18\x02 \x01(\bR\fisReinstated\"_\n" +

@@ -35,7 +35,7 @@ func (n *Node) buildBackfill(ctx context.Context, shard entry.ShardName) ([][]by
 	}
 	var originals []keyhistory.Original
 	err = n.visitSourceShards(ctx, shard, func(sourceState *verifier.Verifier, sourceHistory keyhistory.History) error {
-		originals = append(originals, sourceHistory.ListOriginals(sourceState, true)...)
+		originals = append(originals, sourceHistory.ListOriginals(sourceState)...)
 		return nil
 	})
 	if err != nil {

@@ -38,7 +38,7 @@ func newCopyFixture(t *testing.T) *copyFixture {
 	f.broker.Append(issued)
 	f.destination.Admin.Append(issued)
 	f.copyPosition = f.destination.GetPosition()
-	for _, data := range readHistory(f.destination).BuildIssuerKeys(f.destination.CopyVerifier(), readHistory(f.source).ListOriginals(f.source.CopyVerifier(), true)) {
+	for _, data := range readHistory(f.destination).BuildIssuerKeys(f.destination.CopyVerifier(), readHistory(f.source).ListOriginals(f.source.CopyVerifier())) {
 		f.destination.AppendData(data)
 	}
 	return f
@@ -146,10 +146,8 @@ func TestReplacedKeyOfAnEndedBrokerIsNoIssuerKey(t *testing.T) {
 	f, successor := newCopyFixture(t), logtest.NewSigner("successor")
 	f.source.Admin.Rotate(f.broker, successor)
 	f.source.Admin.Revoke(f.broker)
-	for _, includesFormerKeys := range []bool{false, true} {
-		originals := readHistory(f.source).ListOriginals(f.source.CopyVerifier(), includesFormerKeys)
-		if len(originals) != 1 || len(originals[0].IssuerKeys) != 1 || originals[0].IssuerKeys[0] != successor.GetPublicKey() {
-			t.Errorf("with includesFormerKeys %t the originals are %v, expected one with only the successor's key", includesFormerKeys, originals)
-		}
+	originals := readHistory(f.source).ListOriginals(f.source.CopyVerifier())
+	if len(originals) != 1 || !slices.Equal(originals[0].IssuerKeys, []entry.PublicKey{successor.GetPublicKey()}) {
+		t.Errorf("the originals are %v, expected one with only the successor's key", originals)
 	}
 }

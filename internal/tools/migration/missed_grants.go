@@ -70,7 +70,7 @@ func findOrphanedCopies(state *verifier.Verifier, history keyhistory.History, so
 	hasLiveGrant := func(key entry.PublicKey) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(states)), func(other *verifier.Verifier) bool { return other.HasPermission(key, 0, other.GetTimestamp()) })
 	}
-	for copied, originals := range history.MatchCopies(state, sourceHistory.ListOriginals(sourceState, true)) {
+	for copied, originals := range history.MatchCopies(state, sourceHistory.ListOriginals(sourceState)) {
 		for _, original := range originals {
 			for broker := sourceHistory[original.Parent]; broker != nil; broker = sourceHistory[broker.Parent] {
 				key := broker.Keys[len(broker.Keys)-1]
