@@ -75,6 +75,7 @@ The same 56 views, one run each, on four cores. Lags are sampled from the views'
 |---|---|---|
 | A third lost: the worst lag | 10.6 s | 0.35 s in the first second, then 0.04 |
 | Firewall: p90, maximum | 9.9, 24.7 s | 0.01, 0.05 s |
+| Loopback: copies, and reports | 62, none | 60, and `status` has `relays_unreachable` |
 
 | Nodes | Views | Worst lag while the nodes are upgraded in turn | Copies | A third lost: the first second, later |
 |---|---|---|---|---|

@@ -94,10 +94,15 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 	}
 	for _, hosted := range shards {
 		status := hosted.GetStatus()
-		// Any caller gets the status, but grants are records.
-		if caller := transport.GetPeer(ctx); status.Overload != nil && (!hosted.HasPermission(caller.PublicKey, entry.PermissionRead) || hosted.CheckNetwork(caller) != nil) {
+		// Any caller gets the status, but only readers get grants, which are records, and the addresses of other readers.
+		isReader := func() bool {
+			caller := transport.GetPeer(ctx)
+			return hosted.HasPermission(caller.PublicKey, entry.PermissionRead) && hosted.CheckNetwork(caller) == nil
+		}
+		if status.Overload != nil && !isReader() {
 			status.Overload.Grants = nil
 		}
+		status.Problems = append(status.Problems, n.reads.ListRelayProblems(status.Shard, isReader)...)
 		response.Shards = append(response.Shards, status)
 	}
 	return newResponse(response, nil)

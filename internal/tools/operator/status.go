@@ -314,6 +314,11 @@ func (s *ShardStatus) hasVotingMajority(shard registry.ShardDefinition) bool {
 	return slices.ContainsFunc(shard.ListOpenSets(), func(set registry.ReplicaSet) bool { return s.countVoting(set.Nodes) > len(set.Nodes)/2 })
 }
 
+// concernsReplica reports whether problem is one of a replica, rather than of its readers.
+func concernsReplica(problem *api.Problem) bool {
+	return problem.Code != transport.ProblemRelaysUnreachable
+}
+
 func (s *clusterState) addProblems(status *ShardStatus, shard registry.ShardDefinition) {
 	add := func(code, message, remedy string) {
 		status.Problems = append(status.Problems, Problem{code, message, remedy})
@@ -337,7 +342,7 @@ func (s *clusterState) addProblems(status *ShardStatus, shard registry.ShardDefi
 			add("node_unreachable", fmt.Sprintf("node %s at %s does not answer: %v", replica.Name, replica.node.Address, s.errs[replica.node.Number]),
 				fmt.Sprintf("start it, or if it is lost run 'chainlog node replace %s %s --with NEW_NODE'", s.registry.GetCountry(), replica.Name))
 		}
-		if replica.State != StateUnreachable && !replica.isVoting() && len(replica.report.GetProblems()) == 0 {
+		if replica.State != StateUnreachable && !replica.isVoting() && !slices.ContainsFunc(replica.report.GetProblems(), concernsReplica) {
 			add("not_voting", fmt.Sprintf("the replica of %s on %s is %s", shard.Name, replica.Name, replica.State), "wait for it before you stop another node")
 		}
 		reported := slices.Concat(s.reports[replica.node.Number].GetProblems(), replica.report.GetProblems())
