@@ -63,6 +63,19 @@ The first version kept a liveness flag for each slot, classes of 32 bytes, and p
   It takes 128 KiB for each verifier, so 256 MB on a node with 2,000 shards, and the benchmark's consecutive grants never collide in it. Not kept.
 - **Loads after the prefetches.** This processor seems to drop some prefetches of a long record: the first copy of a state had 1.3% of the samples, and 0.3% after a loop that reads each line. That loop took 0.9%.
 
+## Result
+
+Three views ran at once, in four rounds for each workload: 8709d7a4, 853bfb45 without its two changes to the store, and 853bfb45. The medians and ranges of the last one's CPU time:
+
+| Workload | Compared with | Live | 4,000 events behind |
+|---|---|---|---|
+| Default | The same commit without these changes | 0.96 (0.93 to 0.97) | 0.96 (0.94 to 0.98) |
+| | 8709d7a4, which took 14 to 19 and 12 to 14 µs | 0.91 (0.85 to 0.92) | 0.94 (0.92 to 0.94) |
+| `-epcis` | The same commit without these changes | 0.96 (0.93 to 0.98) | 0.95 (0.93 to 0.96) |
+| | 8709d7a4, which took 15 to 21 and 12 to 17 µs | 0.83 (0.80 to 0.85) | 0.81 (0.80 to 0.84) |
+
+The rows take 4% more memory: 1,324 MB against 1,268. **The plan's 0.89 and 0.86 for the row store are missed.**
+
 ## What stands in the way
 
 The rows' share is now 22% of a live view, and no step exceeds 3.5%: `Reduce` 2.7, the misses of the index slot and of the record 3.5 together, the new record's tag 2.1, the history hash 1.0, and four copies 2.4.
