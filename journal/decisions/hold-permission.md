@@ -55,3 +55,8 @@ Whole commands on a `dev` cluster with three shared cores, median of five, in ms
 
 `TestHoldRuleMatchesAModel` runs 24 seeds of grants, revocations, rotations, checkpoints, rules and a port's opening against a model, restarts at each checkpoint, and proves each event.
 A wrong guess: bit 64 of the permissions' byte looked free, but a frozen vector has it as malformed. Hence the [long form](feature-level-5.md#permissions-and-parties).
+
+Two faults showed only in the full suite. `slices.ContainsFunc` copied each event while the Writer's signer derived its hashes, a data race that the campaigns found under the race detector.
+And change 18 is one more change in the registry's genesis, so `init` takes one shard fewer.
+
+Fourteen reproductions of earlier bugs append a hold type under a delegated grant. Under the rule they would fail, or pass because of the missing permission. Their copies give those grants `hold`, change nothing else, and pass.

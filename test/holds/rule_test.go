@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,7 +107,7 @@ func TestReleasedCountryUpgradesToTheRuleUnderLoad(t *testing.T) {
 	f.MustRun("", "audit", "nl/*")
 }
 
-func TestRuleSurvivesARootRotationAndARecovery(t *testing.T) {
+func TestRuleSurvivesARootRotationARecoveryAndARestore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ViewCount: 1, FeatureLevel: entry.FeatureLevelProvedFacts}))
 	f.grantNewKey("inspector", "append").RequireExitCode(t, 0)
@@ -135,4 +136,23 @@ func TestRuleSurvivesARootRotationAndARecovery(t *testing.T) {
 	// The view reduces the row again from its history, which now has a stub.
 	f.MustRun("", "erase", "nl", "--position", fmt.Sprint(release))
 	f.requireHold("nl", "held", true)
+
+	backup := filepath.Join(f.directory, "backup")
+	f.MustRun("", "backup", "nl/*", backup)
+	for _, process := range slices.Concat(f.Views, f.Nodes) {
+		process.Stop()
+	}
+	for _, process := range f.Nodes {
+		testutil.RequireNoError(t, errors.Join(process.Wipe(), process.SimulateReboot()))
+		configPath := process.Command[slices.Index(process.Command, "--config")+1]
+		harness.Run(t, "", "restore", "nl/*", backup, "--config", configPath).RequireExitCode(t, 0)
+	}
+	f.MustStart(f.Nodes...)
+	harness.WaitUntil(t, "the country is restored", func() bool { return f.RecoverWithLoss("nl/*").ExitCode == 0 })
+	f.MustStart(f.Views...)
+	f.requireHold("nl", "held", true)
+	f.requireRule("nl")
+	if shards := f.listShardsWithoutRule(); len(shards) != 0 {
+		t.Errorf("status names %v as without the rule", shards)
+	}
 }
