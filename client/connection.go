@@ -41,6 +41,7 @@ type appendConnection struct {
 	// The Writer's mutex guards the fields below.
 	// responses, of responseBytes in total, wait to be verified. None is after a responseError.
 	responses     [][]byte
+	tracer        responseTracer
 	responseBytes int
 	responseError error
 	isVerifying   bool

@@ -34,6 +34,8 @@ type pendingEntry struct {
 	// maxDeadline bounds the deadline that restartTimeout may set.
 	maxDeadline time.Time
 	callback    func(Result)
+	// trace is nil without WriterOptions.Trace.
+	trace *Trace
 	// isProbe marks the request of Writer.Connect, which completes in place of being sent.
 	isProbe bool
 

@@ -66,6 +66,9 @@ func (w *Writer) queueResponse(connection *appendConnection, payload []byte) err
 	if connection.responseBytes += len(payload); len(connection.responses) > w.pipeline.inFlightCount || connection.responseBytes > maxQueuedResponseBytes {
 		return entry.Errorf(entry.CodeMalformedFrame, "%d bytes of responses answer %d attempts in flight", connection.responseBytes, w.pipeline.inFlightCount)
 	}
+	if w.options.Trace {
+		connection.tracer.recordResponse(connection.MeasureInputDelay())
+	}
 	if connection.responses = append(connection.responses, payload); !connection.isVerifying {
 		connection.isVerifying = true
 		connection.verifier.Add(1)
@@ -124,6 +127,9 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	now := time.Now()
 	if len(results) > 0 {
 		w.typicalLatency.addSample(w.pipeline.getOldestAttemptAge(now), now)
+	}
+	if w.options.Trace {
+		connection.tracer.finishTraces(&w.pipeline, response, results, now)
 	}
 	for i, message := range response.GetResults() {
 		if !w.pipeline.handleResult(now, message.GetId(), results[i]) {

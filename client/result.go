@@ -37,6 +37,8 @@ type Result struct {
 	// Proof lets anyone check Receipt offline. It is set for a saved entry by an Outbox's Upload,
 	// and by a Writer with KeepProofs. The caller must not modify it.
 	Proof *verifier.ReceiptFile
+	// Trace is set for a saved entry by a Writer with that option, unless the receipt did not come over its stream.
+	Trace *Trace
 	// Err is an *entry.Error unless Outcome is Saved. Its code is entry.CodeOutcomeUnknown exactly
 	// if Outcome is Unknown.
 	Err error

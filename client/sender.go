@@ -388,6 +388,7 @@ func (s *sender) writeBatch(connection *appendConnection, shardID entry.Hash) (i
 	defer requestBuffers.Put(buffer)
 	buffer.setEntries(s.batch, sent, s.getForPort())
 	buffer.request.Shard, buffer.request.FirstId = string(s.getTarget().name), s.batch[0].Sequence
+	buffer.request.Trace = s.options.Trace
 	clear(s.batch)
 	isSent, err := connection.TryWriteMessage(transport.FrameAppendRequest, &buffer.request)
 	if err != nil {
@@ -407,7 +408,9 @@ func (s *sender) signBatch(shardID entry.Hash) []sentEntry {
 	defer s.mutex.Unlock()
 	for i := range sent {
 		if pending := s.pipeline.findInFlight(s.batch[i].Sequence); pending != nil {
-			pending.sent = sent[i]
+			if pending.sent = sent[i]; pending.trace != nil {
+				pending.trace.signedTime = time.Now()
+			}
 		}
 	}
 	return sent

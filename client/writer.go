@@ -48,6 +48,9 @@ type WriterOptions struct {
 	MaxPendingBytes   int
 	// KeepProofs sets Result.Proof for each saved entry.
 	KeepProofs bool
+	// Trace sets Result.Trace, which tells where an entry's time went. It is off because it costs the Writer and the
+	// node 10 to 20 allocations each for an entry; set it on a few Writers. See journal/decisions/benchmark.md.
+	Trace bool
 
 	// isDirect keeps the Writer from using the country's shard.
 	isDirect bool
@@ -231,6 +234,9 @@ func (w *Writer) enqueue(ctx context.Context, pending *pendingEntry) error {
 		w.armTimer(now, pending.deadline)
 		// An entry with a short deadline ends before the timer checks the connection.
 		w.checkConnection(now)
+	}
+	if w.options.Trace {
+		pending.trace = &Trace{StartTime: now}
 	}
 	w.pipeline.push(pending)
 	w.acceptedCount++

@@ -44,7 +44,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *bench.LocalOptions) {
 	flags.DurationVar(&options.LogAge, "log-age", 0, "start on shards that were created, with their history, this `DURATION` ago")
 	flags.IntVar(&options.SampleRate, "sample-rate", 0, "record the visible latency of at most `R` entries a second and shard")
 	flags.IntVar(&options.UploadWriters, "upload-writers", 0, "`N` further writers upload a backlog to the busiest shard, in the second quarter of the measurement")
-	flags.BoolVar(&options.Trace, "trace", false, "report each stage's share of the latency")
+	flags.BoolVar(&options.Trace, "trace", false, "report each stage's share of the latency, and its p99")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write each process's CPU profile to `DIRECTORY`")
 }
 

@@ -44,10 +44,11 @@ func (app *application) printBenchReport(report *bench.Report, hasTimeline bool)
 		app.printText("missing: worker %d on host %s; its %d %ss count as failed", missing.Index, missing.Host, missing.Count, missing.Role)
 	}
 	for _, trace := range report.Traces {
-		app.printText("mean latency of %s:", cmp.Or(trace.Shard, "the other shards"))
+		rows := [][]string{{"Stage", "Mean", "Share", "p50", "p99"}}
 		for _, stage := range trace.Stages {
-			app.printText("  %-13s %9.2f ms %4.0f%%", stage.Name, stage.Mean, 100*stage.Share)
+			rows = append(rows, []string{stage.Name, fmt.Sprintf("%.2f", stage.Mean), formatShare(stage.Share), formatMilliseconds(stage.P50), formatMilliseconds(stage.P99)})
 		}
+		app.printMarkdownTable(fmt.Sprintf("Stages of %s, in ms", cmp.Or(trace.Shard, "the other shards")), rows)
 	}
 	if upload := report.Upload; upload != nil {
 		app.printText("upload: %.0f acknowledged/s, %d errors; meanwhile, the other writers had %s; normal %s ms after its last receipt",

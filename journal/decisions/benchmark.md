@@ -38,3 +38,16 @@ Views now wait until the head stands still, and for the reads in progress.
 
 Quantiles in the table cover saved events, beside the failed share. With failures as infinite, as in the summary, one failing percent would blank every cell.
 "Last" needs no threshold: it counts each machine's share of the slowest 1%.
+
+## Stages
+
+The nodes summed the stages of one entry in each batch, and the benchmark subtracted those means from its own. That gives no quantile, and cannot divide the rest.
+
+| Option | Verdict |
+|---|---|
+| Histograms in the nodes' status | They give the nodes' quantiles, but the network's is no difference of two quantiles. Not built. |
+| Wall-clock times in the response | Their error between machines was 10 to 50 ms, more than the stages. Not built. |
+| The time since the node's previous poll, as the wait in the socket | It is only a bound, and wrong for a node that was stopped while it waited. Not built. |
+| Durations in the response, and the kernel's packet timestamps at both ends | **Chosen.** Every figure is a difference on one clock. The sums in the status are deleted. |
+
+A Writer asks for it with `WriterOptions.Trace`. Other connections get no timestamps and keep `recvfrom`, so the default path gains a few branches and one pointer in each attempt.

@@ -138,6 +138,12 @@ func TestBenchTracesStagesAndUploadsABacklog(t *testing.T) {
 		t.Errorf("got upload %+v, expected receipts and no error", report.Upload)
 	}
 	if len(report.Traces) != 1 || !slices.ContainsFunc(report.Traces[0].Stages, func(stage bench.StageReport) bool { return stage.Name == "replicate" && stage.Mean > 0 }) {
-		t.Errorf("got traces %+v, expected one with the time of replication", report.Traces)
+		t.Fatalf("got traces %+v, expected one with the time of replication", report.Traces)
+	}
+	for _, stage := range report.Traces[0].Stages {
+		// Kernel timestamps end the network's stage, and begin those of the two sockets.
+		if isFromKernel := slices.Contains([]string{"network", "admission", "receive"}, stage.Name); stage.Mean < 0 || stage.P99 == nil || (isFromKernel && *stage.P99 <= 0.001) {
+			t.Errorf("got stage %+v, expected a measured time", stage)
+		}
 	}
 }

@@ -358,8 +358,7 @@ type ShardStatus struct {
 	// ignores its peers' salvaged records in a recovery.
 	SalvagedPosition *uint64 `protobuf:"varint,16,opt,name=salvaged_position,json=salvagedPosition,proto3,oneof" json:"salvaged_position,omitempty"`
 	// Whether this replica has segments in an object store, evicted or not.
-	HasObjects   bool          `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
-	AppendStages *AppendStages `protobuf:"bytes,100,opt,name=append_stages,json=appendStages,proto3" json:"append_stages,omitempty"`
+	HasObjects bool `protobuf:"varint,45,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
 	// Set if appends waited for this replica's window during most of the last second.
 	Overload *Overload `protobuf:"bytes,110,opt,name=overload,proto3" json:"overload,omitempty"`
 	// The replica's state at position has the hold rule.
@@ -524,13 +523,6 @@ func (x *ShardStatus) GetHasObjects() bool {
 	return false
 }
 
-func (x *ShardStatus) GetAppendStages() *AppendStages {
-	if x != nil {
-		return x.AppendStages
-	}
-	return nil
-}
-
 func (x *ShardStatus) GetOverload() *Overload {
 	if x != nil {
 		return x.Overload
@@ -650,113 +642,6 @@ func (x *GrantLoad) GetEventsPerSecond() uint64 {
 	return 0
 }
 
-// AppendStages sums the time of the entries that a replica has admitted and saved since its start.
-// One random entry of each batch stands for the batch.
-type AppendStages struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	EntryCount uint64                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	// From the arrival to the receipt, in order.
-	Stages        []*AppendStage `protobuf:"bytes,2,rep,name=stages,proto3" json:"stages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AppendStages) Reset() {
-	*x = AppendStages{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppendStages) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppendStages) ProtoMessage() {}
-
-func (x *AppendStages) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppendStages.ProtoReflect.Descriptor instead.
-func (*AppendStages) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *AppendStages) GetEntryCount() uint64 {
-	if x != nil {
-		return x.EntryCount
-	}
-	return 0
-}
-
-func (x *AppendStages) GetStages() []*AppendStage {
-	if x != nil {
-		return x.Stages
-	}
-	return nil
-}
-
-type AppendStage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Microseconds  uint64                 `protobuf:"varint,2,opt,name=microseconds,proto3" json:"microseconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AppendStage) Reset() {
-	*x = AppendStage{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppendStage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppendStage) ProtoMessage() {}
-
-func (x *AppendStage) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppendStage.ProtoReflect.Descriptor instead.
-func (*AppendStage) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *AppendStage) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *AppendStage) GetMicroseconds() uint64 {
-	if x != nil {
-		return x.Microseconds
-	}
-	return 0
-}
-
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -770,7 +655,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +667,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +680,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -833,7 +718,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +730,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +743,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Problem) GetCode() string {
@@ -894,7 +779,7 @@ type CompareChainHashRequest struct {
 
 func (x *CompareChainHashRequest) Reset() {
 	*x = CompareChainHashRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +791,7 @@ func (x *CompareChainHashRequest) String() string {
 func (*CompareChainHashRequest) ProtoMessage() {}
 
 func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +804,7 @@ func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashRequest.ProtoReflect.Descriptor instead.
 func (*CompareChainHashRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompareChainHashRequest) GetShard() string {
@@ -952,7 +837,7 @@ type CompareChainHashResponse struct {
 
 func (x *CompareChainHashResponse) Reset() {
 	*x = CompareChainHashResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +849,7 @@ func (x *CompareChainHashResponse) String() string {
 func (*CompareChainHashResponse) ProtoMessage() {}
 
 func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +862,7 @@ func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashResponse.ProtoReflect.Descriptor instead.
 func (*CompareChainHashResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompareChainHashResponse) GetIsEqual() bool {
@@ -998,7 +883,7 @@ type CreateCheckpointRequest struct {
 
 func (x *CreateCheckpointRequest) Reset() {
 	*x = CreateCheckpointRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +895,7 @@ func (x *CreateCheckpointRequest) String() string {
 func (*CreateCheckpointRequest) ProtoMessage() {}
 
 func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +908,7 @@ func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateCheckpointRequest) GetShard() string {
@@ -1050,7 +935,7 @@ type CreateCheckpointResponse struct {
 
 func (x *CreateCheckpointResponse) Reset() {
 	*x = CreateCheckpointResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +947,7 @@ func (x *CreateCheckpointResponse) String() string {
 func (*CreateCheckpointResponse) ProtoMessage() {}
 
 func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +960,7 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateCheckpointResponse) GetPosition() uint64 {
@@ -1105,7 +990,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1002,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1015,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompactRequest) GetShard() string {
@@ -1163,7 +1048,7 @@ type CompactResponse struct {
 
 func (x *CompactResponse) Reset() {
 	*x = CompactResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1060,7 @@ func (x *CompactResponse) String() string {
 func (*CompactResponse) ProtoMessage() {}
 
 func (x *CompactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1073,7 @@ func (x *CompactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
 func (*CompactResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompactResponse) GetCompactedPosition() uint64 {
@@ -1208,7 +1093,7 @@ type StoreRecordsRequest struct {
 
 func (x *StoreRecordsRequest) Reset() {
 	*x = StoreRecordsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1105,7 @@ func (x *StoreRecordsRequest) String() string {
 func (*StoreRecordsRequest) ProtoMessage() {}
 
 func (x *StoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1118,7 @@ func (x *StoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*StoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreRecordsRequest) GetShard() string {
@@ -1260,7 +1145,7 @@ type StoreRecordsResponse struct {
 
 func (x *StoreRecordsResponse) Reset() {
 	*x = StoreRecordsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1157,7 @@ func (x *StoreRecordsResponse) String() string {
 func (*StoreRecordsResponse) ProtoMessage() {}
 
 func (x *StoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1170,7 @@ func (x *StoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*StoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreRecordsResponse) GetProblem() *Problem {
@@ -1314,7 +1199,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1211,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1224,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -1388,7 +1273,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1285,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1298,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -1445,7 +1330,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1342,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1355,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryPlan) GetPosition() uint64 {
@@ -1512,7 +1397,7 @@ type PlanRecoveryRequest struct {
 
 func (x *PlanRecoveryRequest) Reset() {
 	*x = PlanRecoveryRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1409,7 @@ func (x *PlanRecoveryRequest) String() string {
 func (*PlanRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1422,7 @@ func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanRecoveryRequest) GetRecovery() *RecoverRequest {
@@ -1570,7 +1455,7 @@ type PlanRecoveryResponse struct {
 
 func (x *PlanRecoveryResponse) Reset() {
 	*x = PlanRecoveryResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1467,7 @@ func (x *PlanRecoveryResponse) String() string {
 func (*PlanRecoveryResponse) ProtoMessage() {}
 
 func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1480,7 @@ func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanRecoveryResponse) GetPlan() *RecoveryPlan {
@@ -1641,7 +1526,7 @@ type GetStoreSettingsRequest struct {
 
 func (x *GetStoreSettingsRequest) Reset() {
 	*x = GetStoreSettingsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1538,7 @@ func (x *GetStoreSettingsRequest) String() string {
 func (*GetStoreSettingsRequest) ProtoMessage() {}
 
 func (x *GetStoreSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1551,7 @@ func (x *GetStoreSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetStoreSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 // The members of `node.json` with the same names, or empty strings.
@@ -1680,7 +1565,7 @@ type GetStoreSettingsResponse struct {
 
 func (x *GetStoreSettingsResponse) Reset() {
 	*x = GetStoreSettingsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1577,7 @@ func (x *GetStoreSettingsResponse) String() string {
 func (*GetStoreSettingsResponse) ProtoMessage() {}
 
 func (x *GetStoreSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1590,7 @@ func (x *GetStoreSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetStoreSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStoreSettingsResponse) GetObjectStore() string {
@@ -1733,7 +1618,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1630,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1643,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1785,7 +1670,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1682,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1695,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1831,7 +1716,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1728,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1741,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1882,7 +1767,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1779,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1792,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1932,7 +1817,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[29]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +1829,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[29]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +1842,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -2000,7 +1885,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[30]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +1897,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[30]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +1910,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -2076,7 +1961,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xc7\x06\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\x8d\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2098,24 +1983,16 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\x10evicted_position\x18\x0f \x01(\x04R\x0fevictedPosition\x120\n" +
 	"\x11salvaged_position\x18\x10 \x01(\x04H\x00R\x10salvagedPosition\x88\x01\x01\x12\x1f\n" +
 	"\vhas_objects\x18- \x01(\bR\n" +
-	"hasObjects\x12>\n" +
-	"\rappend_stages\x18d \x01(\v2\x19.chainlog.v1.AppendStagesR\fappendStages\x121\n" +
+	"hasObjects\x121\n" +
 	"\boverload\x18n \x01(\v2\x15.chainlog.v1.OverloadR\boverload\x12#\n" +
 	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRuleB\x14\n" +
-	"\x12_salvaged_positionJ\x04\b\x11\x10\x12J\x04\bZ\x10[\":\n" +
+	"\x12_salvaged_positionJ\x04\b\x11\x10\x12J\x04\bZ\x10[J\x04\bd\x10e\":\n" +
 	"\bOverload\x12.\n" +
 	"\x06grants\x18\x01 \x03(\v2\x16.chainlog.v1.GrantLoadR\x06grants\"g\n" +
 	"\tGrantLoad\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12*\n" +
-	"\x11events_per_second\x18\x03 \x01(\x04R\x0feventsPerSecond\"a\n" +
-	"\fAppendStages\x12\x1f\n" +
-	"\ventry_count\x18\x01 \x01(\x04R\n" +
-	"entryCount\x120\n" +
-	"\x06stages\x18\x02 \x03(\v2\x18.chainlog.v1.AppendStageR\x06stages\"E\n" +
-	"\vAppendStage\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\fmicroseconds\x18\x02 \x01(\x04R\fmicroseconds\"K\n" +
+	"\x11events_per_second\x18\x03 \x01(\x04R\x0feventsPerSecond\"K\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -2222,7 +2099,7 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
@@ -2230,73 +2107,69 @@ var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),                // 3: chainlog.v1.ShardStatus
 	(*Overload)(nil),                   // 4: chainlog.v1.Overload
 	(*GrantLoad)(nil),                  // 5: chainlog.v1.GrantLoad
-	(*AppendStages)(nil),               // 6: chainlog.v1.AppendStages
-	(*AppendStage)(nil),                // 7: chainlog.v1.AppendStage
-	(*ReplicaStatus)(nil),              // 8: chainlog.v1.ReplicaStatus
-	(*Problem)(nil),                    // 9: chainlog.v1.Problem
-	(*CompareChainHashRequest)(nil),    // 10: chainlog.v1.CompareChainHashRequest
-	(*CompareChainHashResponse)(nil),   // 11: chainlog.v1.CompareChainHashResponse
-	(*CreateCheckpointRequest)(nil),    // 12: chainlog.v1.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil),   // 13: chainlog.v1.CreateCheckpointResponse
-	(*CompactRequest)(nil),             // 14: chainlog.v1.CompactRequest
-	(*CompactResponse)(nil),            // 15: chainlog.v1.CompactResponse
-	(*StoreRecordsRequest)(nil),        // 16: chainlog.v1.StoreRecordsRequest
-	(*StoreRecordsResponse)(nil),       // 17: chainlog.v1.StoreRecordsResponse
-	(*RecoverRequest)(nil),             // 18: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 19: chainlog.v1.RecoverResponse
-	(*RecoveryPlan)(nil),               // 20: chainlog.v1.RecoveryPlan
-	(*PlanRecoveryRequest)(nil),        // 21: chainlog.v1.PlanRecoveryRequest
-	(*PlanRecoveryResponse)(nil),       // 22: chainlog.v1.PlanRecoveryResponse
-	(*GetStoreSettingsRequest)(nil),    // 23: chainlog.v1.GetStoreSettingsRequest
-	(*GetStoreSettingsResponse)(nil),   // 24: chainlog.v1.GetStoreSettingsResponse
-	(*TakeOverStoreRequest)(nil),       // 25: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 26: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 27: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 28: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 29: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 30: chainlog.v1.ListLiveGrantsResponse
+	(*ReplicaStatus)(nil),              // 6: chainlog.v1.ReplicaStatus
+	(*Problem)(nil),                    // 7: chainlog.v1.Problem
+	(*CompareChainHashRequest)(nil),    // 8: chainlog.v1.CompareChainHashRequest
+	(*CompareChainHashResponse)(nil),   // 9: chainlog.v1.CompareChainHashResponse
+	(*CreateCheckpointRequest)(nil),    // 10: chainlog.v1.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil),   // 11: chainlog.v1.CreateCheckpointResponse
+	(*CompactRequest)(nil),             // 12: chainlog.v1.CompactRequest
+	(*CompactResponse)(nil),            // 13: chainlog.v1.CompactResponse
+	(*StoreRecordsRequest)(nil),        // 14: chainlog.v1.StoreRecordsRequest
+	(*StoreRecordsResponse)(nil),       // 15: chainlog.v1.StoreRecordsResponse
+	(*RecoverRequest)(nil),             // 16: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 17: chainlog.v1.RecoverResponse
+	(*RecoveryPlan)(nil),               // 18: chainlog.v1.RecoveryPlan
+	(*PlanRecoveryRequest)(nil),        // 19: chainlog.v1.PlanRecoveryRequest
+	(*PlanRecoveryResponse)(nil),       // 20: chainlog.v1.PlanRecoveryResponse
+	(*GetStoreSettingsRequest)(nil),    // 21: chainlog.v1.GetStoreSettingsRequest
+	(*GetStoreSettingsResponse)(nil),   // 22: chainlog.v1.GetStoreSettingsResponse
+	(*TakeOverStoreRequest)(nil),       // 23: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 24: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 25: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 26: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 27: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 28: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
-	9,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
+	7,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
 	2,  // 2: chainlog.v1.GetStatusResponse.outdated_clients:type_name -> chainlog.v1.OutdatedClient
-	8,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
-	9,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
-	6,  // 5: chainlog.v1.ShardStatus.append_stages:type_name -> chainlog.v1.AppendStages
-	4,  // 6: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
-	5,  // 7: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
-	7,  // 8: chainlog.v1.AppendStages.stages:type_name -> chainlog.v1.AppendStage
-	9,  // 9: chainlog.v1.StoreRecordsResponse.problem:type_name -> chainlog.v1.Problem
-	20, // 10: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	18, // 11: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
-	20, // 12: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	0,  // 13: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	10, // 14: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
-	12, // 15: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	14, // 16: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	16, // 17: chainlog.v1.AdminService.StoreRecords:input_type -> chainlog.v1.StoreRecordsRequest
-	18, // 18: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	21, // 19: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
-	29, // 20: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	23, // 21: chainlog.v1.AdminService.GetStoreSettings:input_type -> chainlog.v1.GetStoreSettingsRequest
-	25, // 22: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	27, // 23: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 24: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	11, // 25: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	13, // 26: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	15, // 27: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	17, // 28: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
-	19, // 29: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	22, // 30: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
-	30, // 31: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	24, // 32: chainlog.v1.AdminService.GetStoreSettings:output_type -> chainlog.v1.GetStoreSettingsResponse
-	26, // 33: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	28, // 34: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	24, // [24:35] is the sub-list for method output_type
-	13, // [13:24] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
+	7,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
+	4,  // 5: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
+	5,  // 6: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
+	7,  // 7: chainlog.v1.StoreRecordsResponse.problem:type_name -> chainlog.v1.Problem
+	18, // 8: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	16, // 9: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
+	18, // 10: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	0,  // 11: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
+	8,  // 12: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	10, // 13: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	12, // 14: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	14, // 15: chainlog.v1.AdminService.StoreRecords:input_type -> chainlog.v1.StoreRecordsRequest
+	16, // 16: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	19, // 17: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
+	27, // 18: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	21, // 19: chainlog.v1.AdminService.GetStoreSettings:input_type -> chainlog.v1.GetStoreSettingsRequest
+	23, // 20: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	25, // 21: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 22: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	9,  // 23: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	11, // 24: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	13, // 25: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	15, // 26: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
+	17, // 27: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	20, // 28: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	28, // 29: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	22, // 30: chainlog.v1.AdminService.GetStoreSettings:output_type -> chainlog.v1.GetStoreSettingsResponse
+	24, // 31: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	26, // 32: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_admin_proto_init() }
@@ -2306,14 +2179,14 @@ func file_chainlog_v1_admin_proto_init() {
 	}
 	file_chainlog_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_chainlog_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

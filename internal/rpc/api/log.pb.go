@@ -226,7 +226,9 @@ type AppendRequest struct {
 	ConditionalEntries []*ConditionalEntry `protobuf:"bytes,5,rep,name=conditional_entries,json=conditionalEntries,proto3" json:"conditional_entries,omitempty"`
 	// The port whose events these are, if shard is its country's. After that port's split, an entry
 	// that was not saved before is refused with the code "moved".
-	ForPort       string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
+	ForPort string `protobuf:"bytes,70,opt,name=for_port,json=forPort,proto3" json:"for_port,omitempty"`
+	// On an append stream, asks for the stages of each entry that this attempt saves.
+	Trace         bool `protobuf:"varint,71,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *AppendRequest) GetForPort() string {
 		return x.ForPort
 	}
 	return ""
+}
+
+func (x *AppendRequest) GetTrace() bool {
+	if x != nil {
+		return x.Trace
+	}
+	return false
 }
 
 type ConditionalEntry struct {
@@ -572,7 +581,9 @@ type AppendResult struct {
 	PreviousChainHash []byte `protobuf:"bytes,8,opt,name=previous_chain_hash,json=previousChainHash,proto3" json:"previous_chain_hash,omitempty"`
 	// Empty unless the entry was saved earlier with other signatures than this attempt's:
 	// then each 32-byte key and 64-byte signature of the saved entry.
-	Signatures    []byte `protobuf:"bytes,9,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []byte `protobuf:"bytes,9,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// With trace, the entry's time in this node, in order. The names may change.
+	Stages        []*TraceStage `protobuf:"bytes,71,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +681,65 @@ func (x *AppendResult) GetSignatures() []byte {
 	return nil
 }
 
+func (x *AppendResult) GetStages() []*TraceStage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type TraceStage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Microseconds  uint32                 `protobuf:"varint,2,opt,name=microseconds,proto3" json:"microseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceStage) Reset() {
+	*x = TraceStage{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceStage) ProtoMessage() {}
+
+func (x *TraceStage) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceStage.ProtoReflect.Descriptor instead.
+func (*TraceStage) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TraceStage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TraceStage) GetMicroseconds() uint32 {
+	if x != nil {
+		return x.Microseconds
+	}
+	return 0
+}
+
 type GetLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -685,7 +755,7 @@ type GetLeaderRequest struct {
 
 func (x *GetLeaderRequest) Reset() {
 	*x = GetLeaderRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[7]
+	mi := &file_chainlog_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +767,7 @@ func (x *GetLeaderRequest) String() string {
 func (*GetLeaderRequest) ProtoMessage() {}
 
 func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[7]
+	mi := &file_chainlog_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +780,7 @@ func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLeaderRequest) GetShard() string {
@@ -752,7 +822,7 @@ type GetLeaderResponse struct {
 
 func (x *GetLeaderResponse) Reset() {
 	*x = GetLeaderResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[8]
+	mi := &file_chainlog_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +834,7 @@ func (x *GetLeaderResponse) String() string {
 func (*GetLeaderResponse) ProtoMessage() {}
 
 func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[8]
+	mi := &file_chainlog_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +847,7 @@ func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetLeaderResponse) GetLeader() *LeaderHint {
@@ -831,7 +901,7 @@ type GetWriterStateRequest struct {
 
 func (x *GetWriterStateRequest) Reset() {
 	*x = GetWriterStateRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[9]
+	mi := &file_chainlog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +913,7 @@ func (x *GetWriterStateRequest) String() string {
 func (*GetWriterStateRequest) ProtoMessage() {}
 
 func (x *GetWriterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[9]
+	mi := &file_chainlog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +926,7 @@ func (x *GetWriterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriterStateRequest.ProtoReflect.Descriptor instead.
 func (*GetWriterStateRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetWriterStateRequest) GetShard() string {
@@ -975,7 +1045,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[10]
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1057,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[10]
+	mi := &file_chainlog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1070,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pin) GetIssuer() []byte {
@@ -1061,7 +1131,7 @@ type GetWriterStateResponse struct {
 
 func (x *GetWriterStateResponse) Reset() {
 	*x = GetWriterStateResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1143,7 @@ func (x *GetWriterStateResponse) String() string {
 func (*GetWriterStateResponse) ProtoMessage() {}
 
 func (x *GetWriterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[11]
+	mi := &file_chainlog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1156,7 @@ func (x *GetWriterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetWriterStateResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetWriterStateResponse) GetShardId() []byte {
@@ -1235,7 +1305,7 @@ type RevokedKey struct {
 
 func (x *RevokedKey) Reset() {
 	*x = RevokedKey{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1317,7 @@ func (x *RevokedKey) String() string {
 func (*RevokedKey) ProtoMessage() {}
 
 func (x *RevokedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[12]
+	mi := &file_chainlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1330,7 @@ func (x *RevokedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedKey.ProtoReflect.Descriptor instead.
 func (*RevokedKey) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokedKey) GetCanSign() bool {
@@ -1338,7 +1408,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1420,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[13]
+	mi := &file_chainlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1433,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRevocation) GetEntry() []byte {
@@ -1392,7 +1462,7 @@ type UnacceptedGrant struct {
 
 func (x *UnacceptedGrant) Reset() {
 	*x = UnacceptedGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1474,7 @@ func (x *UnacceptedGrant) String() string {
 func (*UnacceptedGrant) ProtoMessage() {}
 
 func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[14]
+	mi := &file_chainlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1487,7 @@ func (x *UnacceptedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnacceptedGrant.ProtoReflect.Descriptor instead.
 func (*UnacceptedGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnacceptedGrant) GetPosition() uint64 {
@@ -1451,7 +1521,7 @@ type Successors struct {
 
 func (x *Successors) Reset() {
 	*x = Successors{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1533,7 @@ func (x *Successors) String() string {
 func (*Successors) ProtoMessage() {}
 
 func (x *Successors) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[15]
+	mi := &file_chainlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1546,7 @@ func (x *Successors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successors.ProtoReflect.Descriptor instead.
 func (*Successors) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Successors) GetPublicKeys() [][]byte {
@@ -1499,7 +1569,7 @@ type FormerGrant struct {
 
 func (x *FormerGrant) Reset() {
 	*x = FormerGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1581,7 @@ func (x *FormerGrant) String() string {
 func (*FormerGrant) ProtoMessage() {}
 
 func (x *FormerGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[16]
+	mi := &file_chainlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1594,7 @@ func (x *FormerGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGrant.ProtoReflect.Descriptor instead.
 func (*FormerGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FormerGrant) GetPosition() uint64 {
@@ -1574,7 +1644,7 @@ type WriterGrant struct {
 
 func (x *WriterGrant) Reset() {
 	*x = WriterGrant{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1656,7 @@ func (x *WriterGrant) String() string {
 func (*WriterGrant) ProtoMessage() {}
 
 func (x *WriterGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[17]
+	mi := &file_chainlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1669,7 @@ func (x *WriterGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterGrant.ProtoReflect.Descriptor instead.
 func (*WriterGrant) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriterGrant) GetPosition() uint64 {
@@ -1689,7 +1759,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1771,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[18]
+	mi := &file_chainlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1784,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamState) GetStream() uint32 {
@@ -1749,7 +1819,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1831,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[19]
+	mi := &file_chainlog_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1844,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHeadRequest) GetShard() string {
@@ -1827,7 +1897,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1909,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[20]
+	mi := &file_chainlog_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1922,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHeadResponse) GetHead() []byte {
@@ -1888,7 +1958,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1970,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[21]
+	mi := &file_chainlog_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1983,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetPositionsRequest) GetNonce() []byte {
@@ -1949,7 +2019,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2031,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[22]
+	mi := &file_chainlog_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2044,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetPositionsResponse) GetNonce() []byte {
@@ -2030,7 +2100,7 @@ type GetConsistencyProofRequest struct {
 
 func (x *GetConsistencyProofRequest) Reset() {
 	*x = GetConsistencyProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2112,7 @@ func (x *GetConsistencyProofRequest) String() string {
 func (*GetConsistencyProofRequest) ProtoMessage() {}
 
 func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[23]
+	mi := &file_chainlog_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2125,7 @@ func (x *GetConsistencyProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetConsistencyProofRequest) GetShard() string {
@@ -2088,7 +2158,7 @@ type GetConsistencyProofResponse struct {
 
 func (x *GetConsistencyProofResponse) Reset() {
 	*x = GetConsistencyProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2170,7 @@ func (x *GetConsistencyProofResponse) String() string {
 func (*GetConsistencyProofResponse) ProtoMessage() {}
 
 func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[24]
+	mi := &file_chainlog_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2183,7 @@ func (x *GetConsistencyProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyProofResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetConsistencyProofResponse) GetHashes() [][]byte {
@@ -2135,7 +2205,7 @@ type GetLeafProofRequest struct {
 
 func (x *GetLeafProofRequest) Reset() {
 	*x = GetLeafProofRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2217,7 @@ func (x *GetLeafProofRequest) String() string {
 func (*GetLeafProofRequest) ProtoMessage() {}
 
 func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[25]
+	mi := &file_chainlog_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2230,7 @@ func (x *GetLeafProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofRequest.ProtoReflect.Descriptor instead.
 func (*GetLeafProofRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetLeafProofRequest) GetShard() string {
@@ -2194,7 +2264,7 @@ type GetLeafProofResponse struct {
 
 func (x *GetLeafProofResponse) Reset() {
 	*x = GetLeafProofResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2276,7 @@ func (x *GetLeafProofResponse) String() string {
 func (*GetLeafProofResponse) ProtoMessage() {}
 
 func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[26]
+	mi := &file_chainlog_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2289,7 @@ func (x *GetLeafProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeafProofResponse.ProtoReflect.Descriptor instead.
 func (*GetLeafProofResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetLeafProofResponse) GetLeafHash() []byte {
@@ -2253,7 +2323,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2335,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[27]
+	mi := &file_chainlog_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2348,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Page) GetFirstPosition() uint64 {
@@ -2340,7 +2410,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2422,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[28]
+	mi := &file_chainlog_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2435,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2412,7 +2482,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2494,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[29]
+	mi := &file_chainlog_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2507,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadResponse) GetPage() *Page {
@@ -2463,7 +2533,7 @@ type ProvedRecord struct {
 
 func (x *ProvedRecord) Reset() {
 	*x = ProvedRecord{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2545,7 @@ func (x *ProvedRecord) String() string {
 func (*ProvedRecord) ProtoMessage() {}
 
 func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[30]
+	mi := &file_chainlog_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2558,7 @@ func (x *ProvedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedRecord.ProtoReflect.Descriptor instead.
 func (*ProvedRecord) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProvedRecord) GetPosition() uint64 {
@@ -2542,7 +2612,7 @@ type GetRecordsRequest struct {
 
 func (x *GetRecordsRequest) Reset() {
 	*x = GetRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2624,7 @@ func (x *GetRecordsRequest) String() string {
 func (*GetRecordsRequest) ProtoMessage() {}
 
 func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[31]
+	mi := &file_chainlog_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2637,7 @@ func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRecordsRequest) GetShard() string {
@@ -2610,7 +2680,7 @@ type GetRecordsResponse struct {
 
 func (x *GetRecordsResponse) Reset() {
 	*x = GetRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2692,7 @@ func (x *GetRecordsResponse) String() string {
 func (*GetRecordsResponse) ProtoMessage() {}
 
 func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[32]
+	mi := &file_chainlog_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2705,7 @@ func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordsResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRecordsResponse) GetHead() []byte {
@@ -2684,7 +2754,7 @@ type FindRecordsRequest struct {
 
 func (x *FindRecordsRequest) Reset() {
 	*x = FindRecordsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2766,7 @@ func (x *FindRecordsRequest) String() string {
 func (*FindRecordsRequest) ProtoMessage() {}
 
 func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[33]
+	mi := &file_chainlog_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2779,7 @@ func (x *FindRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FindRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindRecordsRequest) GetShard() string {
@@ -2826,7 +2896,7 @@ type FindRecordsResponse struct {
 
 func (x *FindRecordsResponse) Reset() {
 	*x = FindRecordsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2908,7 @@ func (x *FindRecordsResponse) String() string {
 func (*FindRecordsResponse) ProtoMessage() {}
 
 func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[34]
+	mi := &file_chainlog_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2921,7 @@ func (x *FindRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FindRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindRecordsResponse) GetHead() []byte {
@@ -2906,7 +2976,7 @@ type FindPositionsRequest struct {
 
 func (x *FindPositionsRequest) Reset() {
 	*x = FindPositionsRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2988,7 @@ func (x *FindPositionsRequest) String() string {
 func (*FindPositionsRequest) ProtoMessage() {}
 
 func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[35]
+	mi := &file_chainlog_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3001,7 @@ func (x *FindPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindPositionsRequest) GetShard() string {
@@ -3044,7 +3114,7 @@ type FindPositionsResponse struct {
 
 func (x *FindPositionsResponse) Reset() {
 	*x = FindPositionsResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3126,7 @@ func (x *FindPositionsResponse) String() string {
 func (*FindPositionsResponse) ProtoMessage() {}
 
 func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[36]
+	mi := &file_chainlog_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3139,7 @@ func (x *FindPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionsResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindPositionsResponse) GetPositions() []uint64 {
@@ -3122,7 +3192,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3204,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[37]
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3217,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -3187,7 +3257,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3269,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3282,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -3264,7 +3334,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3346,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3359,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -3328,7 +3398,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3410,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3423,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -3373,7 +3443,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3455,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3468,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -3441,7 +3511,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[42]
+	mi := &file_chainlog_v1_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3523,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[42]
+	mi := &file_chainlog_v1_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3536,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Relay) GetAddress() string {
@@ -3498,13 +3568,14 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"LeaderHint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xcb\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe1\x01\n" +
 	"\rAppendRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12N\n" +
 	"\x13conditional_entries\x18\x05 \x03(\v2\x1d.chainlog.v1.ConditionalEntryR\x12conditionalEntries\x12\x19\n" +
-	"\bfor_port\x18F \x01(\tR\aforPortJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
+	"\bfor_port\x18F \x01(\tR\aforPort\x12\x14\n" +
+	"\x05trace\x18G \x01(\bR\x05traceJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
 	"\x10ConditionalEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
 	"\x10if_last_position\x18\x02 \x01(\x04H\x00R\x0eifLastPosition\x88\x01\x01\x12-\n" +
@@ -3524,7 +3595,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x0fhead_signatures\x18\x02 \x01(\fR\x0eheadSignatures\x12%\n" +
 	"\x0esubtree_hashes\x18\x03 \x01(\fR\rsubtreeHashes\x12+\n" +
 	"\x11registry_position\x18\x04 \x01(\x04R\x10registryPosition\x12%\n" +
-	"\x0erepeated_bytes\x18\x05 \x01(\rR\rrepeatedBytes\"\xd2\x02\n" +
+	"\x0erepeated_bytes\x18\x05 \x01(\rR\rrepeatedBytes\"\x83\x03\n" +
 	"\fAppendResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.chainlog.v1.OutcomeR\aoutcome\x12\x1a\n" +
@@ -3537,7 +3608,12 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x13previous_chain_hash\x18\b \x01(\fR\x11previousChainHash\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\t \x01(\fR\n" +
-	"signatures\"\x83\x01\n" +
+	"signatures\x12/\n" +
+	"\x06stages\x18G \x03(\v2\x17.chainlog.v1.TraceStageR\x06stages\"D\n" +
+	"\n" +
+	"TraceStage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds\"\x83\x01\n" +
 	"\x10GetLeaderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3813,7 +3889,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3823,43 +3899,44 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*AppendResponse)(nil),              // 5: chainlog.v1.AppendResponse
 	(*ReceiptProof)(nil),                // 6: chainlog.v1.ReceiptProof
 	(*AppendResult)(nil),                // 7: chainlog.v1.AppendResult
-	(*GetLeaderRequest)(nil),            // 8: chainlog.v1.GetLeaderRequest
-	(*GetLeaderResponse)(nil),           // 9: chainlog.v1.GetLeaderResponse
-	(*GetWriterStateRequest)(nil),       // 10: chainlog.v1.GetWriterStateRequest
-	(*Pin)(nil),                         // 11: chainlog.v1.Pin
-	(*GetWriterStateResponse)(nil),      // 12: chainlog.v1.GetWriterStateResponse
-	(*RevokedKey)(nil),                  // 13: chainlog.v1.RevokedKey
-	(*KeyRevocation)(nil),               // 14: chainlog.v1.KeyRevocation
-	(*UnacceptedGrant)(nil),             // 15: chainlog.v1.UnacceptedGrant
-	(*Successors)(nil),                  // 16: chainlog.v1.Successors
-	(*FormerGrant)(nil),                 // 17: chainlog.v1.FormerGrant
-	(*WriterGrant)(nil),                 // 18: chainlog.v1.WriterGrant
-	(*StreamState)(nil),                 // 19: chainlog.v1.StreamState
-	(*GetHeadRequest)(nil),              // 20: chainlog.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),             // 21: chainlog.v1.GetHeadResponse
-	(*GetPositionsRequest)(nil),         // 22: chainlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),        // 23: chainlog.v1.GetPositionsResponse
-	(*GetConsistencyProofRequest)(nil),  // 24: chainlog.v1.GetConsistencyProofRequest
-	(*GetConsistencyProofResponse)(nil), // 25: chainlog.v1.GetConsistencyProofResponse
-	(*GetLeafProofRequest)(nil),         // 26: chainlog.v1.GetLeafProofRequest
-	(*GetLeafProofResponse)(nil),        // 27: chainlog.v1.GetLeafProofResponse
-	(*Page)(nil),                        // 28: chainlog.v1.Page
-	(*ReadRequest)(nil),                 // 29: chainlog.v1.ReadRequest
-	(*ReadResponse)(nil),                // 30: chainlog.v1.ReadResponse
-	(*ProvedRecord)(nil),                // 31: chainlog.v1.ProvedRecord
-	(*GetRecordsRequest)(nil),           // 32: chainlog.v1.GetRecordsRequest
-	(*GetRecordsResponse)(nil),          // 33: chainlog.v1.GetRecordsResponse
-	(*FindRecordsRequest)(nil),          // 34: chainlog.v1.FindRecordsRequest
-	(*FindRecordsResponse)(nil),         // 35: chainlog.v1.FindRecordsResponse
-	(*FindPositionsRequest)(nil),        // 36: chainlog.v1.FindPositionsRequest
-	(*FindPositionsResponse)(nil),       // 37: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 38: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 39: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 40: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 41: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 42: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 43: chainlog.v1.Relay
-	nil,                                 // 44: chainlog.v1.GetWriterStateResponse.ParentKeysEntry
+	(*TraceStage)(nil),                  // 8: chainlog.v1.TraceStage
+	(*GetLeaderRequest)(nil),            // 9: chainlog.v1.GetLeaderRequest
+	(*GetLeaderResponse)(nil),           // 10: chainlog.v1.GetLeaderResponse
+	(*GetWriterStateRequest)(nil),       // 11: chainlog.v1.GetWriterStateRequest
+	(*Pin)(nil),                         // 12: chainlog.v1.Pin
+	(*GetWriterStateResponse)(nil),      // 13: chainlog.v1.GetWriterStateResponse
+	(*RevokedKey)(nil),                  // 14: chainlog.v1.RevokedKey
+	(*KeyRevocation)(nil),               // 15: chainlog.v1.KeyRevocation
+	(*UnacceptedGrant)(nil),             // 16: chainlog.v1.UnacceptedGrant
+	(*Successors)(nil),                  // 17: chainlog.v1.Successors
+	(*FormerGrant)(nil),                 // 18: chainlog.v1.FormerGrant
+	(*WriterGrant)(nil),                 // 19: chainlog.v1.WriterGrant
+	(*StreamState)(nil),                 // 20: chainlog.v1.StreamState
+	(*GetHeadRequest)(nil),              // 21: chainlog.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),             // 22: chainlog.v1.GetHeadResponse
+	(*GetPositionsRequest)(nil),         // 23: chainlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),        // 24: chainlog.v1.GetPositionsResponse
+	(*GetConsistencyProofRequest)(nil),  // 25: chainlog.v1.GetConsistencyProofRequest
+	(*GetConsistencyProofResponse)(nil), // 26: chainlog.v1.GetConsistencyProofResponse
+	(*GetLeafProofRequest)(nil),         // 27: chainlog.v1.GetLeafProofRequest
+	(*GetLeafProofResponse)(nil),        // 28: chainlog.v1.GetLeafProofResponse
+	(*Page)(nil),                        // 29: chainlog.v1.Page
+	(*ReadRequest)(nil),                 // 30: chainlog.v1.ReadRequest
+	(*ReadResponse)(nil),                // 31: chainlog.v1.ReadResponse
+	(*ProvedRecord)(nil),                // 32: chainlog.v1.ProvedRecord
+	(*GetRecordsRequest)(nil),           // 33: chainlog.v1.GetRecordsRequest
+	(*GetRecordsResponse)(nil),          // 34: chainlog.v1.GetRecordsResponse
+	(*FindRecordsRequest)(nil),          // 35: chainlog.v1.FindRecordsRequest
+	(*FindRecordsResponse)(nil),         // 36: chainlog.v1.FindRecordsResponse
+	(*FindPositionsRequest)(nil),        // 37: chainlog.v1.FindPositionsRequest
+	(*FindPositionsResponse)(nil),       // 38: chainlog.v1.FindPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 39: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 40: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 41: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 42: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 43: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 44: chainlog.v1.Relay
+	nil,                                 // 45: chainlog.v1.GetWriterStateResponse.ParentKeysEntry
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3868,55 +3945,56 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	0,  // 3: chainlog.v1.AppendResult.outcome:type_name -> chainlog.v1.Outcome
 	1,  // 4: chainlog.v1.AppendResult.error:type_name -> chainlog.v1.Error
 	2,  // 5: chainlog.v1.AppendResult.leader:type_name -> chainlog.v1.LeaderHint
-	2,  // 6: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
-	11, // 7: chainlog.v1.GetWriterStateRequest.pins:type_name -> chainlog.v1.Pin
-	18, // 8: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
-	19, // 9: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
-	1,  // 10: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
-	17, // 11: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
-	15, // 12: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
-	16, // 13: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
-	13, // 14: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
-	44, // 15: chainlog.v1.GetWriterStateResponse.parent_keys:type_name -> chainlog.v1.GetWriterStateResponse.ParentKeysEntry
-	14, // 16: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
-	14, // 17: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
-	1,  // 18: chainlog.v1.RevokedKey.reinstatement_refusal:type_name -> chainlog.v1.Error
-	19, // 19: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
-	28, // 20: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
-	31, // 21: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 22: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	31, // 23: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
-	3,  // 24: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
-	8,  // 25: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
-	10, // 26: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
-	20, // 27: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
-	22, // 28: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
-	24, // 29: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
-	26, // 30: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
-	29, // 31: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
-	32, // 32: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
-	34, // 33: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
-	36, // 34: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	38, // 35: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	40, // 36: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 37: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	9,  // 38: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	12, // 39: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	21, // 40: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	23, // 41: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	25, // 42: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	27, // 43: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	30, // 44: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	33, // 45: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	35, // 46: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	37, // 47: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	39, // 48: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	41, // 49: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	37, // [37:50] is the sub-list for method output_type
-	24, // [24:37] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 6: chainlog.v1.AppendResult.stages:type_name -> chainlog.v1.TraceStage
+	2,  // 7: chainlog.v1.GetLeaderResponse.leader:type_name -> chainlog.v1.LeaderHint
+	12, // 8: chainlog.v1.GetWriterStateRequest.pins:type_name -> chainlog.v1.Pin
+	19, // 9: chainlog.v1.GetWriterStateResponse.grants:type_name -> chainlog.v1.WriterGrant
+	20, // 10: chainlog.v1.GetWriterStateResponse.root_streams:type_name -> chainlog.v1.StreamState
+	1,  // 11: chainlog.v1.GetWriterStateResponse.ended_grant:type_name -> chainlog.v1.Error
+	18, // 12: chainlog.v1.GetWriterStateResponse.former_grants:type_name -> chainlog.v1.FormerGrant
+	16, // 13: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
+	17, // 14: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
+	14, // 15: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
+	45, // 16: chainlog.v1.GetWriterStateResponse.parent_keys:type_name -> chainlog.v1.GetWriterStateResponse.ParentKeysEntry
+	15, // 17: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
+	15, // 18: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
+	1,  // 19: chainlog.v1.RevokedKey.reinstatement_refusal:type_name -> chainlog.v1.Error
+	20, // 20: chainlog.v1.WriterGrant.streams:type_name -> chainlog.v1.StreamState
+	29, // 21: chainlog.v1.ReadResponse.page:type_name -> chainlog.v1.Page
+	32, // 22: chainlog.v1.GetRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	32, // 23: chainlog.v1.FindRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	32, // 24: chainlog.v1.GetCheckpointResponse.record:type_name -> chainlog.v1.ProvedRecord
+	3,  // 25: chainlog.v1.AppendService.Append:input_type -> chainlog.v1.AppendRequest
+	9,  // 26: chainlog.v1.AppendService.GetLeader:input_type -> chainlog.v1.GetLeaderRequest
+	11, // 27: chainlog.v1.AppendService.GetWriterState:input_type -> chainlog.v1.GetWriterStateRequest
+	21, // 28: chainlog.v1.ReadService.GetHead:input_type -> chainlog.v1.GetHeadRequest
+	23, // 29: chainlog.v1.ReadService.GetPositions:input_type -> chainlog.v1.GetPositionsRequest
+	25, // 30: chainlog.v1.ReadService.GetConsistencyProof:input_type -> chainlog.v1.GetConsistencyProofRequest
+	27, // 31: chainlog.v1.ReadService.GetLeafProof:input_type -> chainlog.v1.GetLeafProofRequest
+	30, // 32: chainlog.v1.ReadService.Read:input_type -> chainlog.v1.ReadRequest
+	33, // 33: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
+	35, // 34: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
+	37, // 35: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
+	39, // 36: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	41, // 37: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 38: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	10, // 39: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	13, // 40: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	22, // 41: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	24, // 42: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	26, // 43: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	28, // 44: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	31, // 45: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	34, // 46: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	36, // 47: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	38, // 48: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	40, // 49: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	42, // 50: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	38, // [38:51] is the sub-list for method output_type
+	25, // [25:38] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_log_proto_init() }
@@ -3926,24 +4004,24 @@ func file_chainlog_v1_log_proto_init() {
 	}
 	file_chainlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_chainlog_v1_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_log_proto_msgTypes[33].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[34].OneofWrappers = []any{
 		(*FindRecordsRequest_KeyHash)(nil),
 		(*FindRecordsRequest_Kind)(nil),
 		(*FindRecordsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[35].OneofWrappers = []any{
+	file_chainlog_v1_log_proto_msgTypes[36].OneofWrappers = []any{
 		(*FindPositionsRequest_KeyHash)(nil),
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[37].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -32,6 +32,10 @@ type polledConn struct {
 	// isNonBlocking makes Read fail with syscall.EAGAIN in place of waiting. crypto/tls keeps a
 	// partial record after such a temporary error. It belongs to the reader.
 	isNonBlocking bool
+	// readWithArrivalTime, once set, replaces readDescriptor. It sets arrivalTime to when the kernel received the
+	// last bytes that it read, or to zero. Both belong to the reader.
+	readWithArrivalTime func(int, []byte) (int, error)
+	arrivalTime         time.Time
 
 	// stepMutex is held while the poller calls step, which is nil unless the reader is in waitForInput.
 	stepMutex sync.Mutex
@@ -116,7 +120,11 @@ func (p *polledConn) transferBytes(call func(int, []byte) (int, error), data []b
 func (p *polledConn) Read(buffer []byte) (int, error) {
 	for len(buffer) > 0 {
 		if p.mayHaveInput.Swap(false) || p.hasEnded.Load() {
-			count, err := p.transferBytes(readDescriptor, buffer)
+			read := readDescriptor
+			if p.readWithArrivalTime != nil {
+				read = p.readWithArrivalTime
+			}
+			count, err := p.transferBytes(read, buffer)
 			switch {
 			case err == syscall.EAGAIN: //nolint:errorlint // It is the system call's own value.
 			case err != nil:
@@ -139,6 +147,19 @@ func (p *polledConn) Read(buffer []byte) (int, error) {
 		}
 	}
 	return 0, nil
+}
+
+// MeasureInputDelay returns how long ago the kernel received the bytes of an append stream that were read last.
+// It returns 0 without Linux, and for bytes that preceded its first call. Only the reader may call it.
+func (c *Conn) MeasureInputDelay() time.Duration {
+	polled := c.socket.polled.Load()
+	if polled != nil && polled.readWithArrivalTime == nil {
+		polled.enableArrivalTimes()
+	}
+	if polled == nil || polled.arrivalTime.IsZero() {
+		return 0
+	}
+	return max(0, time.Since(polled.arrivalTime))
 }
 
 // writeWithoutBlocking writes what the kernel takes at once.

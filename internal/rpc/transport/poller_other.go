@@ -12,6 +12,7 @@ import (
 func newPolledConn(*net.TCPConn) (*polledConn, error) { return nil, nil }
 
 func (*polledConn) closeDescriptor() error    { return errors.ErrUnsupported }
+func (*polledConn) enableArrivalTimes()       {}
 func readDescriptor(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
 // PollStreams does nothing without epoll.

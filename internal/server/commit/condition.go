@@ -18,6 +18,8 @@ type requestEntries struct {
 	// conditions is nil, or parallel to encodings.
 	conditions []*replica.Condition
 	forPort    entry.ShardName
+	// trace is nil unless the request asks for stages.
+	trace *requestTrace
 }
 
 // newRequestEntries takes the two lists and the for_port of an api.AppendRequest.

@@ -80,6 +80,9 @@ func (s *appendStream) handleRequest(payload []byte) (shouldContinue bool) {
 	if s.err == nil && len(request.entries.encodings) == 0 {
 		s.isFull = s.source.answerPing() > maxWriterBytes
 	} else if s.err == nil {
+		if request.isTraced {
+			request.entries.trace = &requestTrace{socketTime: s.conn.MeasureInputDelay()}
+		}
 		s.isFull = s.source.admit(request.firstID, request.entries) > maxWriterBytes
 	}
 	return s.err == nil && !s.isFull
@@ -96,15 +99,16 @@ func readRequest(conn *transport.Conn) ([]byte, error) {
 
 // decodedRequest is an api.AppendRequest whose fields alias its encoding.
 type decodedRequest struct {
-	shard   []byte
-	firstID uint64
-	entries requestEntries
+	shard    []byte
+	firstID  uint64
+	entries  requestEntries
+	isTraced bool
 }
 
 // decodeRequest appends the request's entries to entries. It stops at MaxRequestEntries: millions
 // of empty entries would decode to many times their size.
 func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, err error) {
-	const shardField, firstIDField, entriesField, conditionalEntriesField, forPortField = 1, 2, 3, 5, 70
+	const shardField, firstIDField, entriesField, conditionalEntriesField, forPortField, traceField = 1, 2, 3, 5, 70, 71
 	var forPort []byte
 	var conditional []*api.ConditionalEntry
 	for len(payload) > 0 {
@@ -130,6 +134,10 @@ func decodeRequest(payload []byte, entries [][]byte) (request decodedRequest, er
 				forPort, length = protowire.ConsumeBytes(payload)
 			case number == firstIDField && wireType == protowire.VarintType:
 				request.firstID, length = protowire.ConsumeVarint(payload)
+			case number == traceField && wireType == protowire.VarintType:
+				var value uint64
+				value, length = protowire.ConsumeVarint(payload)
+				request.isTraced = protowire.DecodeBool(value)
 			default:
 				length = protowire.ConsumeFieldValue(number, wireType, payload)
 			}

@@ -51,9 +51,7 @@ func (q *Queue) buildResponse(attempts []*attempt) *api.AppendResponse {
 			response.Results[i].Outcome, savedCount = api.Outcome_OUTCOME_REFUSED, savedCount-1
 			q.describeFailure(response.Results[i], finished.result.ConditionErr)
 		case finished.stageTimes != nil && finished.source != nil:
-			finished.endStage(StageRespond)
-			q.observeStages(finished.stageTimes)
-			q.Stages.addSample(finished.stageTimes, finished.sampledCount)
+			q.finishStages(finished, response.Results[i])
 		}
 	}
 	q.Statistics.SavedCount.Add(savedCount)

@@ -1,7 +1,7 @@
 package commit
 
 import (
-	"sync"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -29,32 +29,35 @@ func (s Stage) String() string {
 // StageTimes holds the end of each stage, as the time since an entry's arrival.
 type StageTimes [StageCount]time.Duration
 
-// StageTotals sums the stages of a shard's saved entries. The zero value is ready.
-type StageTotals struct {
-	mutex        sync.Mutex
-	entryCount   uint64
-	microseconds [StageCount]uint64
+// requestTrace is shared by the attempts of a request that asks for their stages.
+type requestTrace struct {
+	// socketTime is the request's wait for the node's round, which precedes StageQueue.
+	socketTime time.Duration
 }
 
-// addSample counts times for each of entryCount entries.
-func (t *StageTotals) addSample(times *StageTimes, entryCount int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.entryCount += uint64(entryCount)
-	var start time.Duration
-	for stage, end := range times {
-		t.microseconds[stage] += uint64((max(0, end-start) * time.Duration(entryCount)).Microseconds())
-		start = max(start, end)
+// startStages times one random attempt of a batch, for the node's metrics, and each traced attempt.
+func startStages(batch []*attempt, admissionTime time.Time) {
+	batch[rand.IntN(len(batch))].isSample = true
+	for _, pending := range batch {
+		if pending.isSample || pending.trace != nil {
+			pending.stageTimes = &StageTimes{StageQueue: admissionTime.Sub(pending.arrivedAt)}
+			pending.endStage(StageCheck)
+		}
 	}
 }
 
-// EncodeTotals returns the wire form of the sums.
-func (t *StageTotals) EncodeTotals() *api.AppendStages {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	encoded := &api.AppendStages{EntryCount: t.entryCount}
-	for stage := range StageCount {
-		encoded.Stages = append(encoded.Stages, &api.AppendStage{Name: stage.String(), Microseconds: t.microseconds[stage]})
+// finishStages reports the stages of a saved attempt that has stageTimes.
+func (q *Queue) finishStages(saved *attempt, result *api.AppendResult) {
+	if saved.endStage(StageRespond); saved.isSample {
+		q.observeStages(saved.stageTimes)
 	}
-	return encoded
+	if saved.trace == nil {
+		return
+	}
+	result.Stages = append(make([]*api.TraceStage, 0, 1+StageCount), &api.TraceStage{Name: "admission", Microseconds: uint32(saved.trace.socketTime.Microseconds())})
+	var start int64
+	for stage, end := range saved.stageTimes {
+		result.Stages = append(result.Stages, &api.TraceStage{Name: Stage(stage).String(), Microseconds: uint32(max(0, end.Microseconds()-start))})
+		start = max(start, end.Microseconds())
+	}
 }

@@ -48,9 +48,10 @@ type attempt struct {
 	result  replica.Result
 	// source, if not nil, proves a saved attempt.
 	source *receiptSource
-	// stageTimes is nil unless the attempt is its batch's sample, and stands for sampledCount entries.
-	stageTimes   *StageTimes
-	sampledCount int
+	// stageTimes is nil unless the attempt is its batch's sample, or has a trace.
+	stageTimes *StageTimes
+	isSample   bool
+	trace      *requestTrace
 }
 
 // GetCharge implements admission.Item.
@@ -112,7 +113,7 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 	slab, attempts := make([]attempt, len(entries)), make([]*attempt, len(entries))
 	var requestBytes int64
 	for i, data := range entries {
-		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, forPort: request.forPort, arrivedAt: now, Charge: computeCharge(data)}
+		slab[i] = attempt{writer: w, id: firstID + uint64(i), data: data, forPort: request.forPort, trace: request.trace, arrivedAt: now, Charge: computeCharge(data)}
 		if attempts[i] = &slab[i]; request.conditions != nil && request.conditions[i] != nil {
 			// A condition is a further element of the proposal.
 			slab[i].condition, slab[i].Bytes = request.conditions[i], slab[i].Bytes+admission.EntryOverheadBytes

@@ -129,7 +129,7 @@ func (s *Runner) GetStatus() *api.ShardStatus {
 		HasHoldRule: s.hasHoldRule.Load(),
 	}
 	result.Epoch = s.GetEpochNumber()
-	result.AppendStages, result.Overload = s.queue.Stages.EncodeTotals(), s.queue.DescribeOverload()
+	result.Overload = s.queue.DescribeOverload()
 	if current.Leader != 0 {
 		result.Leader = s.getNodeName(current.Leader)
 	}

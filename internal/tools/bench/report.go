@@ -247,7 +247,7 @@ func mergeResults(plan *Plan, options ReportOptions, results []*workerResult) *R
 		b.addUpload(upload, b.listEventLatencies(writers[0], views[0]))
 	}
 	if plan.Trace {
-		b.Traces = buildTraces(plan, results[0].NodeStages, writers, views)
+		b.Traces = buildTraces(plan, writers, views)
 	}
 	b.ViolationCount, b.Violations = b.violations.Count, b.violations.Examples
 	if plan.RestartViews {

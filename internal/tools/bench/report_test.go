@@ -1,24 +1,39 @@
 package bench
 
 import (
-	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 func TestTraceStagesSumToTheMeanVisibleLatency(t *testing.T) {
-	plan := &Plan{Shards: []ShardPlan{{Name: "nl/aaa", SampleInterval: 1}}}
-	writer := &writerResult{Times: writerTimes{2, 2000, 20000}, Samples: []sample{{Index: 1, AckMicroseconds: 10000}}}
+	const unit = time.Millisecond
+	plan, clock := &Plan{Shards: []ShardPlan{{Name: "nl/aaa", SampleInterval: 1}}}, runClock{time.Now()}
+	writers := []*writerResult{{Samples: []sample{{Index: 1, AckMicroseconds: 10000}}}, {}}
+	// The first entry's node reports no stage.
+	for index, stages := range [][]client.TraceStage{
+		{{Name: "network", Duration: 5 * unit}, {Name: "verify", Duration: unit}},
+		{{Name: "network", Duration: unit}, {Name: "replicate", Duration: 4 * unit}, {Name: "verify", Duration: unit}},
+	} {
+		writers[index].Stages.addAttempt(&attempt{submittedAt: unit, finishedAt: 10 * unit}, &client.Trace{StartTime: clock.origin.Add(3 * unit), Stages: stages}, clock, 1)
+	}
 	view := &viewResult{Series: []visibilitySeries{{1, []int64{12000}}, {1, []int64{20000}}}}
-	nodes := map[entry.ShardName]*nodeStages{"nl/aaa": {4, []string{"queue", "replicate"}, []uint64{8000, 16000}}}
-	expected := []TraceReport{{"nl/aaa", []StageReport{
-		{"schedule", 1, 0.05}, {"writer", 3, 0.15}, {"queue", 2, 0.1}, {"replicate", 4, 0.2}, {"delivery", 6, 0.3}, {"slowest_view", 4, 0.2},
-	}}}
-	if actual := buildTraces(plan, nodes, [][]*writerResult{{writer}}, [][]*viewResult{{view}}); !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("got %v, expected %v", actual, expected)
+	stages := buildTraces(plan, [][]*writerResult{writers}, [][]*viewResult{{view}})[0].Stages
+	expected := []struct {
+		name      string
+		mean, p99 float64
+	}{{"schedule", 1, 1}, {"prepare", 2, 2}, {"network", 3, 5}, {"replicate", 2, 4}, {"verify", 1, 1}, {"callback", 1, 1}, {"delivery", 6, 6}, {"slowest_view", 4, 4}}
+	if len(stages) != len(expected) {
+		t.Fatalf("got %v, expected %v", stages, expected)
+	}
+	for index, stage := range stages {
+		if stage.Name != expected[index].name || stage.Mean != expected[index].mean || stage.Share != stage.Mean/20 {
+			t.Errorf("got %+v, expected %+v of 20 ms", stage, expected[index])
+		}
+		requireMilliseconds(t, stage.Name, stage.P99, expected[index].p99)
 	}
 }
 

@@ -32,10 +32,8 @@ type workerResult struct {
 	// RelayBytes is what the worker's views sent to others, from the event time to the end of
 	// the measured duration. ReplicaBytes, set by the first worker, is what all nodes sent to views.
 	RelayBytes, ReplicaBytes uint64
-	// NodeStages, set by the first worker of a traced run, has the nodes' stages by shard.
-	NodeStages map[entry.ShardName]*nodeStages
-	Writers    []*writerResult
-	Views      []*viewResult
+	Writers                  []*writerResult
+	Views                    []*viewResult
 }
 
 // writerResult covers a writer task. Its counts are in events.
@@ -48,9 +46,10 @@ type writerResult struct {
 	AcknowledgedCount uint64
 	// AckLatency covers the events that were scheduled during the measured duration.
 	AckLatency histogram
-	// Times and LastReceiptAt cover those of them that were saved.
-	Times         writerTimes
+	// SavedCount and LastReceiptAt cover those of them that were saved, and Stages those of tracing connections.
+	SavedCount    uint64
 	LastReceiptAt time.Duration
+	Stages        stageSet
 	// ErrorCounts counts those that were refused or whose outcome is unknown.
 	ErrorCounts map[entry.Code]uint64
 	// FailuresByStep counts the same events by their scheduled time, truncated to recoveryStep.

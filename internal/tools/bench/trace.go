@@ -1,143 +1,101 @@
 package bench
 
 import (
-	"context"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
-// TraceReport divides the mean latency of saved events into stages.
+// maxTracedConnections of each shard trace their entries, so that tracing adds little to the load.
+const maxTracedConnections = 256
+
+// TraceReport divides the latency of saved events into stages.
 type TraceReport struct {
 	// Shard is empty for all shards but the busiest.
 	Shard  entry.ShardName `json:"shard,omitempty"`
 	Stages []StageReport   `json:"stages"`
 }
 
-// StageReport is one stage's mean time, and its fraction of the sum over all stages.
+// StageReport covers one stage. Share is Mean's fraction of the sum over all stages. Quantiles are of the stage's own time.
 type StageReport struct {
 	Name  string  `json:"name"`
 	Mean  float64 `json:"mean_ms"`
 	Share float64 `json:"share"`
+	Quantiles
 }
 
-// writerTimes sums the times of saved entries, from their schedule until the call of the Writer and until the receipt.
-type writerTimes struct {
-	EntryCount, SubmitMicroseconds, AckMicroseconds int64
+// stageTimes covers one stage of some entries.
+type stageTimes struct {
+	Name            string
+	SumMilliseconds float64
+	Times           histogram
 }
 
-func (t *writerTimes) addTimes(other writerTimes) {
-	t.EntryCount += other.EntryCount
-	t.SubmitMicroseconds += other.SubmitMicroseconds
-	t.AckMicroseconds += other.AckMicroseconds
+// stageSet has the stages of EntryCount entries, in order. An entry that lacks a stage spent no time in it.
+type stageSet struct {
+	EntryCount uint64
+	Stages     []*stageTimes
 }
 
-// nodeStages sums the times of entries in the nodes.
-type nodeStages struct {
-	EntryCount   uint64
-	Names        []string
-	Microseconds []uint64
-}
-
-func (s *nodeStages) addStage(name string, microseconds uint64) {
-	if !slices.Contains(s.Names, name) {
-		s.Names, s.Microseconds = append(s.Names, name), append(s.Microseconds, 0)
+// findStage returns the index of the stage with name, which it inserts at nextIndex if it is new.
+func (s *stageSet) findStage(name string, nextIndex int) int {
+	if nextIndex < len(s.Stages) && s.Stages[nextIndex].Name == name {
+		return nextIndex
 	}
-	s.Microseconds[slices.Index(s.Names, name)] += microseconds
+	if index := slices.IndexFunc(s.Stages, func(stage *stageTimes) bool { return stage.Name == name }); index >= 0 {
+		return index
+	}
+	s.Stages = slices.Insert(s.Stages, nextIndex, &stageTimes{Name: name, Times: histogram{}})
+	return nextIndex
 }
 
-type replicaName struct{ node, shard string }
-
-// fetchStages waits until the given time, and returns the totals of the replicas that answer.
-func (w *worker) fetchStages(ctx context.Context, at time.Duration) (map[replicaName]*api.AppendStages, error) {
-	if err := w.clock.waitUntil(ctx, at); err != nil {
-		return nil, err
-	}
-	var mutex sync.Mutex
-	countries, stages := w.client.ListCountries(), map[replicaName]*api.AppendStages{}
-	return stages, wait.VisitConcurrently(ctx, len(countries), len(countries), func(ctx context.Context, index int) error {
-		statuses, err := operator.ListNodeStatuses(ctx, w.client, countries[index])
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, status := range statuses {
-			for _, shard := range status.Shards {
-				stages[replicaName{status.Name, shard.Shard}] = shard.AppendStages
-			}
-		}
-		return err
-	})
-}
-
-// measureNodeStages returns by how much the totals of each shard's replicas grew during the measurement.
-func (w *worker) measureNodeStages(ctx context.Context) (map[entry.ShardName]*nodeStages, error) {
-	first, err := w.fetchStages(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	last, err := w.fetchStages(ctx, w.plan.Duration)
-	byShard := map[entry.ShardName]*nodeStages{}
-	for replica, end := range last {
-		start, shard := first[replica], entry.ShardName(replica.shard)
-		// A restart resets the totals.
-		if start == nil || end.GetEntryCount() < start.EntryCount ||
-			!slices.EqualFunc(start.Stages, end.GetStages(), func(a, b *api.AppendStage) bool { return a.Microseconds <= b.Microseconds }) {
-			continue
-		}
-		if byShard[shard] == nil {
-			byShard[shard] = &nodeStages{}
-		}
-		byShard[shard].EntryCount += end.EntryCount - start.EntryCount
-		for index, stage := range end.Stages {
-			byShard[shard].addStage(stage.Name, stage.Microseconds-start.Stages[index].Microseconds)
-		}
-	}
-	return byShard, err
-}
-
-// traceBuilder accumulates shards.
-type traceBuilder struct {
-	writers writerTimes
-	nodes   nodeStages
-	// The sums are of the milliseconds from the receipt until the mean view, and the slowest, served each of sampleCount events.
-	sampleCount, meanViewSum, slowestViewSum float64
-}
-
-// buildTraces takes the results by shard index.
-func buildTraces(plan *Plan, nodes map[entry.ShardName]*nodeStages, writers [][]*writerResult, views [][]*viewResult) (traces []TraceReport) {
-	var builders [2]traceBuilder
-	for index, shard := range plan.Shards {
-		builders[min(index, 1)].addShard(shard, nodes[shard.Name], writers[index], newVisibility(views[index]))
-	}
-	for index, name := range []entry.ShardName{plan.Shards[0].Name, ""} {
-		if builders[index].writers.EntryCount > 0 {
-			traces = append(traces, TraceReport{Shard: name, Stages: builders[index].listStages()})
-		}
-	}
-	return traces
-}
-
-func (b *traceBuilder) addShard(shard ShardPlan, nodes *nodeStages, writers []*writerResult, views visibility) {
-	if nodes != nil && nodes.EntryCount > 0 {
-		b.nodes.EntryCount += nodes.EntryCount
-		for index, name := range nodes.Names {
-			b.nodes.addStage(name, nodes.Microseconds[index])
-		}
-	}
-	for _, writer := range writers {
-		b.writers.addTimes(writer.Times)
-		for _, sample := range writer.Samples {
-			b.addSample(sample, views, float64(shard.SampleInterval))
-		}
+func (s *stageSet) addEntry(weight uint64, stages ...client.TraceStage) {
+	s.EntryCount += weight
+	index := -1
+	for _, stage := range stages {
+		index = s.findStage(stage.Name, index+1)
+		s.Stages[index].SumMilliseconds += float64(weight) * stage.Duration.Seconds() * 1000
+		s.Stages[index].Times.addLatency(stage.Duration, weight)
 	}
 }
 
-// addSample ignores a sample that some view never served.
-func (b *traceBuilder) addSample(sample sample, views visibility, weight float64) {
+func (s *stageSet) addSet(other *stageSet) {
+	s.EntryCount += other.EntryCount
+	index := -1
+	for _, stage := range other.Stages {
+		index = s.findStage(stage.Name, index+1)
+		s.Stages[index].SumMilliseconds += stage.SumMilliseconds
+		s.Stages[index].Times.addHistogram(stage.Times)
+	}
+}
+
+func (s *stageSet) listStages() (reports []StageReport) {
+	for _, stage := range s.Stages {
+		stage.Times.addLatency(0, s.EntryCount-stage.Times.countFrom(0))
+		reports = append(reports, StageReport{Name: stage.Name, Mean: stage.SumMilliseconds / float64(s.EntryCount), Quantiles: stage.Times.getQuantiles()})
+	}
+	return reports
+}
+
+// getTraceInterval returns the number of the shard's connections that each tracing one stands for.
+func (s *ShardPlan) getTraceInterval() int { return 1 + (s.Connections-1)/maxTracedConnections }
+
+// addAttempt adds the stages of the load generator around those of trace.
+func (s *stageSet) addAttempt(saved *attempt, trace *client.Trace, clock runClock, weight int) {
+	queuedAt := trace.StartTime.Sub(clock.origin)
+	verifiedAt := queuedAt
+	for _, stage := range trace.Stages {
+		verifiedAt += stage.Duration
+	}
+	s.addEntry(uint64(weight), slices.Concat(
+		[]client.TraceStage{{Name: "schedule", Duration: saved.submittedAt - saved.scheduledAt}, {Name: "prepare", Duration: queuedAt - saved.submittedAt}},
+		trace.Stages, []client.TraceStage{{Name: "callback", Duration: saved.finishedAt - verifiedAt}})...)
+}
+
+// addDelivery ignores a sample that some view never served.
+func (s *stageSet) addDelivery(sample sample, views visibility, weight uint64) {
 	var sum, slowest, viewCount time.Duration
 	for latency := range views.listLatencies(sample) {
 		if latency == infinite {
@@ -146,28 +104,34 @@ func (b *traceBuilder) addSample(sample sample, views visibility, weight float64
 		sum, slowest, viewCount = sum+latency, max(slowest, latency), viewCount+1
 	}
 	if ack := time.Duration(sample.AckMicroseconds) * time.Microsecond; viewCount > 0 {
-		b.sampleCount += weight
-		b.meanViewSum += weight * convertToMilliseconds(sum/viewCount-ack)
-		b.slowestViewSum += weight * convertToMilliseconds(slowest-ack)
+		s.addEntry(weight, client.TraceStage{Name: "delivery", Duration: sum/viewCount - ack}, client.TraceStage{Name: "slowest_view", Duration: slowest - sum/viewCount})
 	}
 }
 
-func (b *traceBuilder) listStages() []StageReport {
-	schedule := float64(b.writers.SubmitMicroseconds) / 1000 / float64(b.writers.EntryCount)
-	total := float64(b.writers.AckMicroseconds) / 1000 / float64(b.writers.EntryCount)
-	stages := []StageReport{{Name: "schedule", Mean: schedule}, {Name: "writer", Mean: total - schedule}}
-	for index, name := range b.nodes.Names {
-		mean := float64(b.nodes.Microseconds[index]) / 1000 / float64(b.nodes.EntryCount)
-		stages = append(stages, StageReport{Name: name, Mean: mean})
-		stages[1].Mean -= mean
+// buildTraces takes the results by shard index.
+func buildTraces(plan *Plan, writers [][]*writerResult, views [][]*viewResult) (traces []TraceReport) {
+	var receipts, deliveries [2]stageSet
+	for index, shard := range plan.Shards {
+		group, visibility := min(index, 1), newVisibility(views[index])
+		for _, writer := range writers[index] {
+			receipts[group].addSet(&writer.Stages)
+			for _, sample := range writer.Samples {
+				deliveries[group].addDelivery(sample, visibility, shard.SampleInterval)
+			}
+		}
 	}
-	if b.sampleCount > 0 {
-		total += b.slowestViewSum / b.sampleCount
-		stages = append(stages, StageReport{Name: "delivery", Mean: b.meanViewSum / b.sampleCount},
-			StageReport{Name: "slowest_view", Mean: (b.slowestViewSum - b.meanViewSum) / b.sampleCount})
+	for group, name := range []entry.ShardName{plan.Shards[0].Name, ""} {
+		if receipts[group].EntryCount == 0 {
+			continue
+		}
+		stages, total := slices.Concat(receipts[group].listStages(), deliveries[group].listStages()), 0.0
+		for _, stage := range stages {
+			total += stage.Mean
+		}
+		for index, stage := range stages {
+			stages[index].Mean, stages[index].Share = roundToHundredths(stage.Mean), roundToHundredths(stage.Mean/total)
+		}
+		traces = append(traces, TraceReport{Shard: name, Stages: stages})
 	}
-	for index, stage := range stages {
-		stages[index].Mean, stages[index].Share = roundToHundredths(stage.Mean), roundToHundredths(stage.Mean/total)
-	}
-	return stages
+	return traces
 }

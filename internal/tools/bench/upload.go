@@ -38,7 +38,7 @@ func (b *reportBuilder) addUpload(upload *writerResult, events []eventLatency) {
 	// The latency during the upload is not the normal one.
 	events = slices.DeleteFunc(events, func(event eventLatency) bool { return event.scheduledAt >= startTime && event.scheduledAt < endTime })
 	b.Upload = &UploadReport{
-		AcknowledgedPerSecond: math.Round(float64(upload.Times.EntryCount) * float64(b.plan.EventsPerEntry) / (endTime - startTime).Seconds()),
+		AcknowledgedPerSecond: math.Round(float64(upload.SavedCount) / (endTime - startTime).Seconds()),
 		Latencies:             b.timeline.getLatencies(startTime, endTime-startTime),
 		RecoveryTime:          computeRecoveryTime(events, Fault{Time: endTime}, b.plan.Duration),
 	}

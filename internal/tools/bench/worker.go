@@ -155,12 +155,6 @@ func (w *worker) runTasks(ctx context.Context, runners []runner, result *workerR
 		result.ClockError = min(errorBound, laterErrorBound) + (laterOffset - offset).Abs()
 		return err
 	})
-	if w.plan.Trace && w.Index == 0 {
-		group.Go(func() (err error) {
-			result.NodeStages, err = w.measureNodeStages(ctx)
-			return err
-		})
-	}
 	if w.plan.ProfileDirectory != "" {
 		group.Go(func() error { return w.saveOwnProfile(ctx) })
 	}

@@ -53,6 +53,7 @@ type connection struct {
 	reader *reader
 	// attemptChunks avoids copying a long history while the load runs.
 	attemptChunks [][]attempt
+	stages        stageSet
 }
 
 func (c *connection) recordAttempt(finished attempt) {
@@ -131,6 +132,7 @@ func (r *writerRunner) prepare(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		options.Trace = r.plan.Trace && !r.task.IsUpload && (r.task.First+index)%r.shard.getTraceInterval() == 0
 		r.connections = append(r.connections, &connection{Writer: keyClient.NewWriter(r.shard.Name, options), client: keyClient})
 		if r.readsOwnEvents(index) {
 			r.connections[index].reader = r.readers.addReader(r.task.First+index, keyClient)
@@ -196,6 +198,7 @@ func (r *writerRunner) run(ctx context.Context) error {
 			return err
 		}
 		attempts, connection.attemptChunks = append(attempts, slices.Concat(connection.attemptChunks...)...), nil
+		r.result.Stages.addSet(&connection.stages)
 	}
 	r.readers.pendingReads.Wait()
 	// The check must not compete with the last measured events of other workers.
@@ -270,6 +273,9 @@ func (r *writerRunner) appendEntry(ctx context.Context, connection *connection, 
 		if r.keyPositions != nil {
 			r.keyPositions.learnResult(keyIndex, result)
 		}
+		if result.Trace != nil && scheduledAt >= 0 {
+			connection.stages.addAttempt(&finished, result.Trace, r.clock, r.shard.getTraceInterval())
+		}
 		isConditionFailed := finished.failure != "" && finished.isAnswered()
 		if connection.recordAttempt(finished); isConditionFailed {
 			sentCondition.actualSum = entry.AsError(result.Err).LastPosition
@@ -323,7 +329,7 @@ func (r *writerRunner) summarizeAttempts(attempts []attempt) {
 			r.result.AckLatency.addLatency(infinite, weight)
 		default:
 			r.result.AckLatency.addLatency(latency, weight)
-			r.result.Times.addTimes(writerTimes{1, (attempt.submittedAt - attempt.scheduledAt).Microseconds(), latency.Microseconds()})
+			r.result.SavedCount += weight
 			r.result.LastReceiptAt = attempt.finishedAt
 			if interval := r.shard.SampleInterval; attempt.position%interval == 0 {
 				r.result.Samples = append(r.result.Samples, sample{attempt.position / interval, attempt.scheduledAt.Microseconds(), latency.Microseconds()})
