@@ -50,4 +50,4 @@ The nodes summed the stages of one entry in each batch, and the benchmark subtra
 | The time since the node's previous poll, as the wait in the socket | It is only a bound, and wrong for a node that was stopped while it waited. Not built. |
 | Durations in the response, and the kernel's packet timestamps at both ends | **Chosen.** Every figure is a difference on one clock. The sums in the status are deleted. |
 
-A Writer asks for it with `WriterOptions.Trace`. Other connections get no timestamps and keep `recvfrom`, so the default path gains a few branches and one pointer in each attempt.
+A Writer asks for it with `WriterOptions.Trace`. Other connections get no timestamps and keep `recvfrom`, so the default path gains a few branches and one pointer in each attempt. Neither that cost nor the cost of tracing has been timed.
