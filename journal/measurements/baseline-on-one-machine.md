@@ -5,7 +5,7 @@ This is the baseline for work on the views' tail and on the production state. **
 
 ## Method
 
-The product is 8709d7a4. Only the benchmark is newer: `internal/tools/bench`, `internal/tools/devcluster` and `cmd/chainlog/bench*.go` of 07a9ac07, and the tracing of [its stages](../decisions/benchmark.md#stages).
+The product is 8709d7a4. Only the benchmark is newer: `internal/tools/bench`, `internal/tools/devcluster` and `cmd/chainlog/bench*.go` of 07a9ac07, with the changes of dce224af, which add the [tracing of stages](../decisions/benchmark.md#stages).
 For the default workload, `bench --server-executable` runs the nodes and views of an unchanged 8709d7a4.
 
 ```sh
