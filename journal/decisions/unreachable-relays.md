@@ -88,4 +88,5 @@ The same 56 views, one run each, on four cores. Lags are sampled from the views'
 - Each view's arrival costs six more handshakes between views. An unreachable one costs that every 6 s.
 - A relay that stalls for 125 to 375 ms, depending on its last report, loses its children and regains them. Before, that took 750 ms or more, and lasted 30 s.
 - Waking the broadcaster for each probe's result raised the CPU time of the simulation of 1,000 views from 65 to 99 s. An idle feed now applies results twice a second.
+- With 36 views at 1,000 events/s on four busy cores, a third of them slow, the others' visible p99 was 233, 257 and 283 ms at f4c94d87, and 262, 176 and 271 at 310d83a5. Those runs could show only a large regression.
 - None of this has run on separate machines.
