@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -131,6 +132,37 @@ func TestSinkRefusesADatabaseThatItCannotUse(t *testing.T) {
 	} {
 		if result := s.Run("", "sink", "postgres", shard, "--database", url); result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) || strings.Contains(result.Stderr, "SECRET") {
 			t.Errorf("%s gave the exit code %d and %q, expected an error with %q", url, result.ExitCode, result.Stderr, expected)
+		}
+	}
+}
+
+func TestSinkCopiesADroppedTableAgain(t *testing.T) {
+	s := newSinkTest(t)
+	s.MustRun(harness.FormatEvents("box", 3), "append", shard)
+	killSink := s.startSink()
+	s.requireExactTable(shard)
+	killSink()
+	testutil.Must(s.connection.Exec(t.Context(), `DROP TABLE chainlog_events`))
+	s.startSink()
+	s.requireExactTable(shard)
+}
+
+func TestSinkExitsIfAnIndexOrATriggerRefusesARow(t *testing.T) {
+	s := newSinkTest(t)
+	s.startSink()()
+	var note strings.Builder
+	for range 400 {
+		note.WriteString(rand.Text())
+	}
+	s.AppendVerbatim(shard, entry.NewEvent("scan", []byte("box"), fmt.Appendf(nil, `{"note":%q}`, note.String())))
+	for _, testCase := range []struct{ statement, expected string }{
+		{`CREATE INDEX ON chainlog_events ((payload->>'note'))`, "SQLSTATE 54000"},
+		{`CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''refused''; END';
+			CREATE TRIGGER refuse_row BEFORE INSERT ON chainlog_events FOR EACH ROW EXECUTE FUNCTION refuse_row()`, "SQLSTATE P0001"},
+	} {
+		testutil.Must(s.connection.Exec(t.Context(), testCase.statement))
+		if result := s.Run("", "sink", "postgres", shard, "--database", s.databaseURL); result.ExitCode != 1 || !strings.Contains(result.Stderr, testCase.expected) {
+			t.Errorf("the sink gave the exit code %d and %q, expected 1 and %q", result.ExitCode, result.Stderr, testCase.expected)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,11 +68,12 @@ func (p *Postgres) CopyShard(ctx context.Context, shard entry.ShardName) error {
 	}
 }
 
-// isPermanent reports a missing permission, an outdated program, or a statement that the database's schema or constraints refuse.
+// isPermanent reports a missing permission, an outdated program, or a statement that the database's schema, constraints, indexes or triggers refuse.
 func isPermanent(err error) bool {
 	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal {
-		const dataException, constraintViolation, accessRuleViolation = "22", "23", "42"
-		return strings.HasPrefix(refusal.Code, dataException) || strings.HasPrefix(refusal.Code, constraintViolation) || strings.HasPrefix(refusal.Code, accessRuleViolation)
+		const dataException, constraintViolation, accessRuleViolation, limitExceeded, triggerException = "22", "23", "42", "54", "P0"
+		return slices.ContainsFunc([]string{dataException, constraintViolation, accessRuleViolation, limitExceeded, triggerException},
+			func(class string) bool { return strings.HasPrefix(refusal.Code, class) })
 	}
 	code := entry.GetCode(err)
 	return code == entry.CodePermissionDenied || code == entry.CodeUnsupportedVersion

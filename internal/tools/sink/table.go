@@ -15,6 +15,7 @@ import (
 const schema = `
 SELECT pg_advisory_xact_lock(hashtext('chainlog_schema'));
 CREATE TABLE IF NOT EXISTS chainlog_cursors (shard text PRIMARY KEY, position bigint NOT NULL, cursor jsonb NOT NULL);
+DELETE FROM chainlog_cursors WHERE to_regclass('chainlog_events') IS NULL; -- They describe a dropped table.
 CREATE TABLE IF NOT EXISTS chainlog_events (
 	shard text, position bigint, index integer, timestamp timestamptz NOT NULL, type text NOT NULL, grant_position bigint NOT NULL, subject text NOT NULL,
 	key_hash bytea NOT NULL, key text, payload jsonb, key_bytes bytea, payload_bytes bytea,
