@@ -63,7 +63,7 @@ processed to --after. If a restore has lost that entry, it exits with 5.`,
 					return err
 				}
 				defer options.cursors.lock.Close()
-				options.times.since.instant = options.cursors.content.Since
+				options.times.since = timeValue{instant: options.cursors.content.Since}
 			}
 			err = readShards(command.Context(), app, arguments[0], options)
 			if options.isFollowing && entry.GetCode(err) == entry.CodeCanceled {
@@ -147,11 +147,16 @@ func (o *readOptions) findPositions(ctx context.Context, logClient *client.Clien
 		}
 		to--
 	}
-	if since := o.times.since.instant; since != nil {
-		first, err := client.FindFirstPosition(ctx, logClient, shard, *since, min(to, size))
+	if o.searchesStart() {
+		first, err := client.FindFirstPosition(ctx, logClient, shard, *o.times.since.instant, min(to, size))
 		return max(from, first), to, err
 	}
 	return from, to, nil
+}
+
+// searchesStart reports whether --since selects the first position. After a cursor, it only filters.
+func (o *readOptions) searchesStart() bool {
+	return o.times.since.instant != nil && o.after.Position == 0
 }
 
 func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
@@ -160,7 +165,11 @@ func addMinPositionFlag(command *cobra.Command, minPosition *uint64) {
 
 func (app *application) readShard(ctx context.Context, shard entry.ShardName, options readOptions) error {
 	if options.after = cmp.Or(options.cursors.getCursor(shard), options.after); options.after.Position != 0 {
-		options.from, options.times.since = 0, timeValue{}
+		options.from = 0
+		// An age would move on between a subscriber's attempts, and skip entries.
+		if options.times.since.isAge {
+			options.times.since = timeValue{}
+		}
 	}
 	recordDelivery := func(client.Cursor) error { return nil }
 	if app.proxyCursors != nil {
@@ -170,7 +179,7 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		}
 	}
 	total, consumerOptions := int64(-1), client.ConsumerOptions{After: options.after, Node: options.node}
-	if !options.isFollowing || options.minPosition > 0 || options.times.since.instant != nil {
+	if !options.isFollowing || options.minPosition > 0 || options.searchesStart() {
 		head, err := app.getCurrentHead(ctx, shard, options.minPosition)
 		if err != nil {
 			return err

@@ -12,7 +12,10 @@ import (
 )
 
 // timeValue is a flag that takes an instant, a date in UTC, or a duration before now. It is nil until the flag is given.
-type timeValue struct{ instant *time.Time }
+type timeValue struct {
+	instant *time.Time
+	isAge   bool
+}
 
 // Set implements pflag.Value.
 func (v *timeValue) Set(text string) error {
@@ -20,6 +23,7 @@ func (v *timeValue) Set(text string) error {
 	if err != nil {
 		instant, err = time.Parse(time.DateOnly, text)
 	}
+	v.isAge = err != nil
 	if dayText, hasDays := strings.CutSuffix(text, "d"); hasDays {
 		if dayCount, dayErr := strconv.ParseUint(dayText, 10, 16); dayErr == nil {
 			instant, err = time.Now().UTC().AddDate(0, 0, -int(dayCount)), nil

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -48,6 +50,16 @@ func TestReadSelectsByTimeTypeShardAndCursor(t *testing.T) {
 		c.Run("", append(command, "--since", times[1], "--until", times[0])...).RequireExitCode(t, 2)
 		c.Run("", append(command, "--since", "2026-03-01T08:00:00")...).RequireExitCode(t, 2)
 	}
+	// An age moves on between a subscriber's attempts, so only a time also applies after a cursor.
+	genesis := testutil.Must(c.Client.GetRecord(harness.NewContext(t), "nl/rtm", entry.GenesisPosition))
+	after := client.Cursor{Position: genesis.Position, ChainHash: genesis.ChainHash}.String()
+	requireEvents("23", "read", "nl/rtm", "--after", after, "--since", times[2])
+	requireEvents("0123", "read", "nl/rtm", "--after", after, "--since", "0s")
+	earlyCursorPath := filepath.Join(t.TempDir(), "cursors")
+	testutil.RequireNoError(t, os.WriteFile(earlyCursorPath, testutil.Must(json.Marshal(map[string]any{
+		"since": times[2], "cursors": map[string]client.Cursor{"nl/rtm": testutil.Must(client.ParseCursor(after))},
+	})), 0o600))
+	requireEvents("23", "read", "nl/rtm", "--cursor-file", earlyCursorPath, "--since", "0s")
 	appendEvent("nl/eem", "gate_4")
 	if output := requireEvents("4012", "read", "nl/*", "--types", "gate_, seal"); !strings.HasPrefix(output, `{"shard":"nl/eem","position":`) {
 		t.Errorf("the output is %q, expected lines with their shard", output)
