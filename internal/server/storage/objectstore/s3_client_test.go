@@ -125,6 +125,37 @@ func TestCredentialProcessRunsOnlyForANewKey(t *testing.T) {
 	}
 }
 
+func TestValidKeyOutlastsAFailedRenewal(t *testing.T) {
+	setEnvironmentKey(t, "", "")
+	path, script := filepath.Join(t.TempDir(), "credentials"), filepath.Join(t.TempDir(), "print-key")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("[default]\ncredential_process = sh "+script+"\n"), 0o600))
+	provider := &requiredKey{}
+	setProgram := func(source string) { testutil.RequireNoError(t, os.WriteFile(script, []byte(source), 0o600)) }
+	requireKey := func(expectedID string) {
+		t.Helper()
+		if key, err := provider.Retrieve(); err != nil || key.AccessKeyID != expectedID {
+			t.Fatalf("Retrieve returned the ID %q and %v, expected %q", key.AccessKeyID, err, expectedID)
+		}
+	}
+	const program = `echo '{"Version":1,"AccessKeyId":"first","SecretAccessKey":"secret","Expiration":"2100-01-01T00:00:00Z"}'`
+	setProgram(program)
+	requireKey("first")
+	setProgram("exit 1")
+	provider.renewalTime = time.Time{}
+	requireKey("first")
+	// The next request does not run the program again.
+	setProgram(strings.Replace(program, "first", "second", 1))
+	requireKey("first")
+	provider.renewalTime = time.Time{}
+	requireKey("second")
+	setProgram("exit 1")
+	provider.renewalTime, provider.fileKey.Expiration = time.Time{}, time.Unix(1, 0)
+	if _, err := provider.Retrieve(); err == nil {
+		t.Error("Retrieve returned an expired key, expected the program's failure")
+	}
+}
+
 func TestServerThatMayKeepDeletedObjectsNeedsAStatement(t *testing.T) {
 	setEnvironmentKey(t, "test-key", "test-secret")
 	for query, handle := range map[string]handlerTransport{

@@ -61,12 +61,14 @@ func (k *requiredKey) RetrieveWithCredContext(credentialContext *credentials.Cre
 }
 
 // readFileKey runs the file's credential_process, if it has one, only after the file has changed or half of the key's lifetime has passed.
+// After a failed renewal, it keeps the key until its expiration, and tries again at half of the remaining time.
 func (k *requiredKey) readFileKey(path string, credentialContext *credentials.CredContext) (credentials.Value, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return credentials.Value{}, err
 	}
-	if k.fileContent != nil && bytes.Equal(content, k.fileContent) && (k.fileKey.Expiration.IsZero() || time.Now().Before(k.renewalTime)) {
+	isFileUnchanged := k.fileContent != nil && bytes.Equal(content, k.fileContent)
+	if isFileUnchanged && (k.fileKey.Expiration.IsZero() || time.Now().Before(k.renewalTime)) {
 		return k.fileKey, nil
 	}
 	// The library runs a credential_process without a timeout.
@@ -82,9 +84,11 @@ func (k *requiredKey) readFileKey(path string, credentialContext *credentials.Cr
 	case <-time.After(requestTimeout):
 		err = fmt.Errorf("credential_process gave no key within %v", requestTimeout)
 	}
-	if err != nil {
+	if err == nil {
+		k.fileKey, k.fileContent = key, content
+	} else if !isFileUnchanged || time.Now().After(k.fileKey.Expiration) {
 		return credentials.Value{}, err
 	}
-	k.fileKey, k.fileContent, k.renewalTime = key, content, time.Now().Add(time.Until(key.Expiration)/2)
-	return key, nil
+	k.renewalTime = time.Now().Add(time.Until(k.fileKey.Expiration) / 2)
+	return k.fileKey, nil
 }
