@@ -21,7 +21,7 @@ The hashes of expiring rows are read at the checkpoint, before the commit, which
 | Question | Options | Choice |
 |---|---|---|
 | When to seal | Each hour of log time; at a count | At 16,384 keys, after the batch that reaches it. A quiet shard then has no file but its journal, the tail that each snapshot uploads again is at most 100 kB, and a run's level gives its size. Four runs of a level merge, up to 2^30 keys. |
-| Coding | Whole bytes after a bucket's bits: 5.2 bytes at 10^6 keys and 3.2 at 10^9, by arithmetic; Rice codes | Rice codes in buckets of 64 to 128. |
+| Coding | Whole bytes after a bucket's bits: 5.2 bytes at 10^6 keys and 3.2 at 10^9, by arithmetic; Rice codes | Rice codes in buckets of 64 to 128: 4.05 and 2.80 bytes. |
 | Finding damage | Hash each file at a start; a checksum in each bucket | Each probe verifies its bucket, for about a third of its time. A scan of 34 GB would have left every restart without its set for half a minute, and would miss later damage. A fault of the mapping counts as damage too. |
 | Merges beside seals | Separate goroutines; one | One, in the log's order, so every state that an attester can capture is the canonical one. Probes scan the batches that wait. |
 
