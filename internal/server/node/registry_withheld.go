@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 )
@@ -28,9 +29,13 @@ func (n *Node) checkRegistryCopy(ctx context.Context) {
 	}
 }
 
-// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history that
+// checkAllowlistIsKnown fails while the copy of the registry is withheld, or has met another history or a pause that
 // checkRegistryCopy has yet to examine.
 func (n *Node) checkAllowlistIsKnown() error {
+	// During a pause, a recovery can have replaced the registry. A shard can follow that recovery before the copy does.
+	if n.env.Revocations.Refresher.HasPausedSince(n.examinedPauseCount.Load()) || n.registry.IsSuperseded() {
+		return entry.Errorf(entry.CodeNotReady, "node %s has yet to read the registry after a pause or a recovery", n.config.Name)
+	}
 	if fork, examined := n.registry.CheckFork(), n.examinedFork.Load(); fork != nil && (examined == nil || !errors.Is(fork, *examined)) {
 		return fork
 	}
@@ -38,15 +43,21 @@ func (n *Node) checkAllowlistIsKnown() error {
 }
 
 func (n *Node) runRegistryCopyChecks(ctx context.Context) error {
+	refresher := n.env.Revocations.Refresher
 	for {
-		select {
-		case <-time.After(abandonmentCheckInterval):
-		case <-ctx.Done():
-			return nil
+		refresh, pauseCount := refresher.GetRefresh(), refresher.CountPauses()
+		if pauseCount == n.examinedPauseCount.Load() {
+			select {
+			case <-time.After(abandonmentCheckInterval):
+			case <-refresh.Context.Done():
+			case <-ctx.Done():
+				return nil
+			}
 		}
-		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil {
+		if n.health.hasProblem(problemRegistryWithheld) || n.registry.CheckFork() != nil || pauseCount != n.examinedPauseCount.Load() {
 			n.checkRegistryCopy(ctx)
 		}
+		n.examinedPauseCount.Store(pauseCount)
 	}
 }
 

@@ -33,6 +33,8 @@ type Refresher struct {
 	changes   wait.Signal
 
 	tickTime atomic.Pointer[time.Time]
+	// pauseCount counts the pauses that step has seen.
+	pauseCount atomic.Uint64
 	// sessions has each peer's replica.Peer.Session at the end of the last refresh. It is nil after a start or a pause.
 	sessions atomic.Pointer[map[replica.NodeID]uint64]
 
@@ -147,6 +149,15 @@ func (r *Refresher) isCurrent(voters []replica.NodeID) bool {
 	return !hasReturned || connectedCount > len(voters)/2
 }
 
+// CountPauses returns the number of the process's pauses so far. Each is counted before the refresh that it begins.
+func (r *Refresher) CountPauses() uint64 { return r.pauseCount.Load() }
+
+// HasPausedSince reports whether the process has been paused since CountPauses returned pauseCount.
+func (r *Refresher) HasPausedSince(pauseCount uint64) bool {
+	// step counts a pause before it sets tickTime.
+	return r.wasPaused() || r.pauseCount.Load() != pauseCount
+}
+
 // wasPaused also reads the wall clock, since the monotonic one stops while a machine is suspended.
 func (r *Refresher) wasPaused() bool {
 	now, tickTime := time.Now(), *r.tickTime.Load()
@@ -177,6 +188,7 @@ func (r *Refresher) step(tickCount int) (waiters map[Waiter]bool) {
 	defer r.mutex.Unlock()
 	if r.wasPaused() {
 		r.sessions.Store(nil)
+		r.pauseCount.Add(1)
 		r.beginRefresh()
 	}
 	r.tickTime.Store(new(time.Now()))
