@@ -22,7 +22,7 @@ func (s *localState) findOriginCommit() logVersion {
 		members, index = s.pipeline.queue[first].membership, s.pipeline.queue[first].id.index-1
 	}
 	index = max(index, s.log.findIndexWithin(lastIndex, maxDeferredBytes))
-	isEnabled := members.originCommit != logVersion{} || s.recovery != nil && len(s.recovery.request.InitialLevelNodes) == 0
+	isEnabled := members.originCommit != logVersion{} || s.recovery != nil
 	if !isEnabled || !slices.ContainsFunc(s.log.getRange(index, lastIndex), isProposal) {
 		return logVersion{}
 	}

@@ -45,9 +45,6 @@ type RecoveryRequest struct {
 	AcceptLossAfter *uint64
 	// Epoch, if not nil, is recorded after the log, with a Number of at least its own.
 	Epoch *Epoch
-	// InitialLevelNodes support only feature level 1, and cannot join while the log's uncommitted proposals are
-	// deferred. With any of them, the log must have no such proposal.
-	InitialLevelNodes []NodeID
 	// IsSurvey makes Recover change nothing, and answer with a Plan even if it would refuse. The Check
 	// methods of that Plan's review return the refusals.
 	IsSurvey bool

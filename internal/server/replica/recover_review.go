@@ -129,10 +129,6 @@ func (p *RecoveryPlan) checkLog(log resumedChain, request *RecoveryRequest) *ent
 		return refusal
 	}
 	committed := p.findCommittedPosition(log, request.Heads)
-	if committed < end && len(request.InitialLevelNodes) > 0 {
-		return entry.Errorf(entry.CodeUnsupportedVersion, "positions %d to %d on node %s are not known to be committed, and nodes %s run a release that cannot join before they are applied; "+
-			"upgrade those nodes, and run recover again", committed+1, end, name, request.formatNodes(request.InitialLevelNodes...))
-	}
 	uncertainty := ""
 	if committed < end {
 		uncertainty = fmt.Sprintf(" (positions %d to %d are not known to be committed, so their receipts may be lost too)", committed+1, end)

@@ -164,18 +164,9 @@ func (n *node) recoverHere(options *replica.RecoveryRequest, onFinish func(respo
 	c, outcome, arguments := n.cluster, &request{onFinish: onFinish}, *cmp.Or(options, &replica.RecoveryRequest{})
 	c.tracef("the operator runs recover on node %d", n.id)
 	arguments.Shard, arguments.GetNodeName = "nl", func(id replica.NodeID) string { return fmt.Sprint("nl-", id) }
-	if c.options.hasInitialLevelNodes {
-		arguments.InitialLevelNodes = []replica.NodeID{n.id}
-	}
 	var send func()
 	send = func() {
 		n.sendRequest(func(target *replica.Replica, tag *request) { target.Recover(tag, arguments) }, func(result response) {
-			if c.options.hasInitialLevelNodes && result.err != nil && result.err.Code == entry.CodeUnsupportedVersion {
-				c.tracef("the operator upgrades the nodes")
-				arguments.InitialLevelNodes, arguments.Review = nil, nil
-				c.schedule(time.Millisecond, send)
-				return
-			}
 			if result.plan == nil {
 				c.tracef("recover on node %d returned %v", n.id, result.err)
 				outcome.finish(result)

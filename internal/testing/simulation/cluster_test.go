@@ -38,8 +38,6 @@ type options struct {
 	usesConditions bool
 	// hasFeatureLevel1 makes each recovery record no epoch.
 	hasFeatureLevel1 bool
-	// hasInitialLevelNodes makes each recovery defer no inherited entry, unless it is refused until the nodes are upgraded.
-	hasInitialLevelNodes bool
 	// trace receives the replicas' logs and the faults.
 	trace io.Writer
 }

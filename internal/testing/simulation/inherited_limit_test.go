@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -19,22 +18,6 @@ func TestFounderAtFeatureLevel1KeepsNoRecordWithoutAReceipt(t *testing.T) {
 		s.runFor(time.Second)
 		s.recoverWithoutB()
 		s.requireRecovery()
-	})
-}
-
-func TestFounderAppliesNoEntryAloneForANodeThatCannotDeferIt(t *testing.T) {
-	runWithLeader(t, threeLedByB, func(s *transcript) {
-		s.submitWhileIsolated(s.b)
-		s.a.cutPower()
-		s.b.cutPower()
-		s.network.restoreAllLinks()
-		s.b.start()
-		s.requireNoElection(s.b, s.c)
-		request := acceptLossOfNodes(s.a)
-		request.InitialLevelNodes = []replica.NodeID{s.c.id}
-		s.requireRecoverRefusal(s.b, request, entry.CodeUnsupportedVersion, "upgrade those nodes")
-		s.requireRecoverSuccess(s.b, acceptLossOfNodes(s.a))
-		s.appendEntry()
 	})
 }
 

@@ -100,19 +100,17 @@ func runSeed(seed uint64, configure func(*options)) (result summary, failure str
 	}, ""
 }
 
-// runSeedAtBothFeatureLevels is runSeed, and repeats a run that has requested an epoch without one, with and without deferral.
+// runSeedAtBothFeatureLevels is runSeed, and repeats a run that has requested an epoch without one.
 func runSeedAtBothFeatureLevels(seed uint64, configure func(*options)) (result summary, failure string) {
 	if result, failure = runSeed(seed, configure); failure != "" || !result.hasRequestedEpoch {
 		return result, failure
 	}
-	for _, hasInitialLevelNodes := range []bool{false, true} {
-		if _, failure = runSeed(seed, func(o *options) {
-			if o.hasFeatureLevel1, o.hasInitialLevelNodes = true, hasInitialLevelNodes; configure != nil {
-				configure(o)
-			}
-		}); failure != "" {
-			return result, fmt.Sprintf("at feature level 1, with hasInitialLevelNodes=%t: %s", hasInitialLevelNodes, failure)
+	if _, failure = runSeed(seed, func(o *options) {
+		if o.hasFeatureLevel1 = true; configure != nil {
+			configure(o)
 		}
+	}); failure != "" {
+		return result, "at feature level 1: " + failure
 	}
 	return result, ""
 }
@@ -146,9 +144,6 @@ func TestOppositeRecoveriesLeaveNoDivergedFounder(t *testing.T) {
 		if _, failure := runSeed(1988, func(o *options) { o.hasFeatureLevel1 = hasFeatureLevel1 }); failure != "" {
 			t.Error(failure)
 		}
-	}
-	if _, failure := runSeed(1988, func(o *options) { o.hasFeatureLevel1, o.hasInitialLevelNodes = true, true }); failure != "" {
-		t.Error(failure)
 	}
 }
 
