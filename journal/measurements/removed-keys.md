@@ -21,7 +21,7 @@
 | Node CPU for each of the 400,000 keys and each view | 91 µs | 0 | 45 µs | 0 |
 | Ack p99 meanwhile | 488 ms | 14 ms | 486 ms | 8.6 ms (8.4 to 91) |
 
-No key that these runs read had itself expired. Such a key costs one search for its history, where it cost that and two more. Split ports were not measured.
+No key that these runs read had itself expired. Such a key still costs one search, for its history. Split ports were not measured.
 
 ## The set itself
 
