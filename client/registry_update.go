@@ -16,10 +16,10 @@ import (
 // A Client keeps its copy of a registry current in one of two ways. While it only appends, it checks a node
 // once in each registrySourcePeriod, and after a failure or a receipt that cites a longer registry. From its first
 // other use on, it follows the registry with long polls. Those would triple the goroutines and objects that a
-// node holds for each writer, and so the length of its garbage collections (journal/garbage-collection.md).
+// node holds for each writer, and so the length of its garbage collections (journal/decisions/garbage-collection.md).
 const (
 	// registrySourcePeriod is how long a Client relies on one node for registry entries, and so how long a node
-	// that withholds them can delay them. Each change costs a handshake (journal/failover-under-load.md).
+	// that withholds them can delay them. Each change costs a handshake (journal/decisions/failover-under-load.md).
 	registrySourcePeriod = 30 * time.Second
 	// maxRegistryJitter keeps many clients' handshakes for the registry from delaying those for appends.
 	maxRegistryJitter = 3 * time.Second

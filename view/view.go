@@ -40,7 +40,7 @@ type Options struct {
 	// SaveBytesPerSecond is the mean rate at which a view may copy each shard to CacheDirectory, for a start after a reboot.
 	// 0 selects DefaultSaveBytesPerSecond, at which a large shard above 2,000 changes a second is not copied. 64 MiB/s
 	// is enough for 40,000. That is not the default because it raised the latency on two cores; set it with a
-	// spare core and disk. See journal/saved-state.md.
+	// spare core and disk. See journal/decisions/saved-state.md.
 	SaveBytesPerSecond int64
 	// Listener, a TCP listener if set, makes the view a relay of recent entries and snapshot chunks,
 	// over TLS and for keys with the read permission. The View closes it.
@@ -71,7 +71,7 @@ type Options struct {
 	MaxReplayLength uint64
 	// IgnoreSnapshots replays every shard from its genesis, so that the state depends
 	// on no attester. It is off because the start time then grows with the history;
-	// turn it on to audit attesters. See journal/snapshot-verification.md.
+	// turn it on to audit attesters. See journal/decisions/snapshot-verification.md.
 	IgnoreSnapshots bool
 
 	// ReadTimeout bounds the wait of a read whose context has no deadline. 0 selects DefaultReadTimeout.

@@ -24,7 +24,7 @@ const (
 )
 
 // DirectWriter copies data for direct I/O through one huge page. The device then gets one
-// contiguous range instead of one for every 4 KiB, which journal/disk.md measures. It runs one
+// contiguous range instead of one for every 4 KiB, which journal/measurements/disk.md measures. It runs one
 // write at a time. The zero value is ready for use, and maps its page at the first write.
 type DirectWriter struct {
 	mutex        sync.Mutex

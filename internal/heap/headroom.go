@@ -1,5 +1,5 @@
 // Package heap spaces the garbage collections of a process that streams data. Its small live heap
-// would otherwise start several a second, and each delays requests. See journal/garbage-collection.md.
+// would otherwise start several a second, and each delays requests. See journal/decisions/garbage-collection.md.
 package heap
 
 import (

@@ -1,6 +1,6 @@
 # A crash just after a recovery kept the salvaged records
 
-**Found by** a model-run review of `recover`, as [a suspicion](../recovery-at-position-zero-keeps-the-old-log.md). A build that kills itself at that point then reproduced it on real processes.
+**Found by** a model-run review of `recover`, as [a suspicion](recovery-at-position-zero-keeps-the-old-log.md). A build that kills itself at that point then reproduced it on real processes.
 
 **Symptom.** After `recover --accept-loss-after nl/rtm=0` and that crash, the shard ran and `status` passed. The node kept the given-up records, which no erasure reaches, and `compact` timed out. A second `recover` did nothing.
 

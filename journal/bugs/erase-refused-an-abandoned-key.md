@@ -1,6 +1,6 @@
 # `erase` refused a key that only abandoned records have (partly open)
 
-**Found by** a model-run review of [the erasure in former replicas](../erasure-missed-abandoned-records.md).
+**Found by** a model-run review of [the erasure in former replicas](erasure-missed-abandoned-records.md).
 
 **Symptom.** A recovery had given up a node's records. `erase` of a key in them exited with 3, "0 events matched", and that node kept the payload.
 

@@ -1,6 +1,6 @@
 # At feature level 1, a founder applied its inherited entries alone
 
-**Found by** the simulation of random faults, as the rest of [a diverged founder](../two-recoveries-leave-a-diverged-founder.md).
+**Found by** the simulation of random faults, as the rest of [a diverged founder](two-recoveries-leave-a-diverged-founder.md).
 
 **Symptom.** A node on which `recover` had just run was named as lost by a second one, and kept a record without a receipt.
 

@@ -1,6 +1,6 @@
 # The log's time stays ahead after most clocks were
 
-**Found by** an independent model-run test of operations, with a patched clock; see [the first record](../log-time-stays-ahead.md). **The bug is open. It needs a majority of wrong clocks, and no fix is possible within the signed format.**
+**Found by** an independent model-run test of operations, with a patched clock; see [the first record](log-time-stays-ahead-earlier.md). **The bug is open. It needs a majority of wrong clocks, and no fix is possible within the signed format.**
 
 **Symptom.** After most of a shard's clocks were 60 days ahead, a grant for 30 days is refused until real time has caught up.
 

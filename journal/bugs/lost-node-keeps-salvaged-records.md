@@ -1,6 +1,6 @@
 # A node that is named as lost keeps its salvaged records beyond erasure
 
-**Found by** a model-run review of `recover`, as [a suspicion](../recovery-at-position-zero-keeps-the-old-log.md), and then reproduced on real processes.
+**Found by** a model-run review of `recover`, as [a suspicion](recovery-at-position-zero-keeps-the-old-log.md), and then reproduced on real processes.
 
 **Symptom.** After `recover --lost-node` for a node with a longer damaged store, that replica does not join, and keeps an erased payload. `status` reports `catch_up_failed`, and `compact` fails.
 

@@ -1,6 +1,6 @@
 # A replica without its index, its last reference and the next record stayed damaged
 
-**Found by** an independent model-run review; [the first attempt](../lost-index-blocked-a-reference-repair.md) failed.
+**Found by** an independent model-run review; [the first attempt](lost-index-blocked-a-reference-repair.md) failed.
 
 **Symptom.** With those three faults on one disk, the replica could neither repair itself nor compact, although its peers were healthy.
 

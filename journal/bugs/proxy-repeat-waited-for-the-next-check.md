@@ -1,6 +1,6 @@
 # The proxy answered a repeat with `unknown` after the outage had ended
 
-**Found by** a model's review of the [deferred checks of receipts](../outbox-evicted-receipt.md).
+**Found by** a model's review of the [deferred checks of receipts](outbox-evicted-receipt.md).
 
 **Symptom.** For up to a minute after a shard could not prove a receipt, the repeat of a saved request still got `unknown`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Compaction needs an open shard with an index, and a quarantined one has neither.
 
-**Fix.** In each erasure cycle and in `compact`, the node scans the quarantined segments and stubs events in place, by the rules for a [former replica](../erasure-missed-abandoned-records.md): the history's own tombstones,
+**Fix.** In each erasure cycle and in `compact`, the node scans the quarantined segments and stubs events in place, by the rules for a [former replica](erasure-missed-abandoned-records.md): the history's own tombstones,
 the current history's erased keys at any position, and its single events up to the last common position. Chain hashes and signatures still verify. A failed write does not stop the node, since an operator may delete the directory meanwhile.
 `compact` still fails while the directory exists, because damaged records and resent copies of a single event stay.
 
@@ -16,6 +16,6 @@ the current history's erased keys at any position, and its single events up to t
 Applying it to the lost shard would delete the only copy of events that nobody has erased. So `compact` fails and names that node, and the end of the second test is expected to fail.
 
 **No fix found: damaged records and copies of a single event.** The damage can be in the key, so nothing shows whose event such a record is. An abandoned event with the key of one that was erased by position may be another event:
-the erased one's payload and salt are gone, and a repeat has another salt, so no commitment can be compared. Either erasure would have to guess, and a wrong guess [destroys a receipt's last copy](../erasure-hit-another-abandoned-event.md). This is an argument; nothing was built.
+the erased one's payload and salt are gone, and a repeat has another salt, so no commitment can be compared. Either erasure would have to guess, and a wrong guess [destroys a receipt's last copy](erasure-hit-another-abandoned-event.md). This is an argument; nothing was built.
 
 **Cost.** One throttled read of the quarantined segments in each cycle that has a new tombstone, and after each start.

@@ -4,7 +4,7 @@
 
 **Symptom.** Two nodes held a receipt. One rebooted from an older image, and the other lost its disk. `recover` exited with 0 without any flag, and the receipt was gone.
 
-**Cause.** It asked for an accepted loss only if a quorum knew that it had lost data. [No node can tell](../recover-trusted-a-rebooted-disk.md) this run from a power failure with one damaged disk, and the harmless reading was chosen.
+**Cause.** It asked for an accepted loss only if a quorum knew that it had lost data. [No node can tell](recover-trusted-a-rebooted-disk.md) this run from a power failure with one damaged disk, and the harmless reading was chosen.
 The guarantee is that `recover` refuses whenever it cannot rule a loss out.
 
 **Fix.** The survey also counts the replicas that have rebooted and are unconfirmed. If they and a replica that has lost data may be a quorum, `recover` needs a head, `--accept-loss-after`, or that replica's node in `--lost-node`.

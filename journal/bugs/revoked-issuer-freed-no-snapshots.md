@@ -1,6 +1,6 @@
 # Revoking an attester's issuer freed none of its snapshots
 
-**Found by** a model-run review of snapshot retention; see [the design](../snapshot-verification.md).
+**Found by** a model-run review of snapshot retention; see [the design](../decisions/snapshot-verification.md).
 
 **Symptom.** After `revoke --grant` of an ancestor, replicas still counted the attester's snapshots as attested, and kept them.
 

@@ -1,6 +1,6 @@
 # Two replicas did not repair a record whose key had signed nothing else in its segment
 
-**Found by** a model-run review of [an earlier fix](../damaged-public-key-blocks-a-repair.md).
+**Found by** a model-run review of [an earlier fix](damaged-public-key-blocks-a-repair.md).
 
 **Symptom.** One replica has a damaged record, and the only other a damaged public key of that record. Neither is repaired.
 

@@ -1,6 +1,6 @@
 # On a full disk, an unanswered event blocked a Writer's revocations
 
-**Found by** an independent model-run test; [an earlier attempt](../unanswered-event-blocks-revocations-on-a-full-disk.md) failed.
+**Found by** an independent model-run test; [an earlier attempt](unanswered-event-blocks-revocations-on-a-full-disk.md) failed.
 
 **Symptom.** Below `reserve_bytes`, after an event's attempt had gone unanswered, that Writer's revocations, rotations and erasures got `overloaded`.
 

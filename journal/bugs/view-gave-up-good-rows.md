@@ -19,7 +19,7 @@ An error that ends a start deletes the rows only if it refutes them; before, any
 
 A view without shared memory now [keeps its rows during a rebuild](view-without-shared-memory-lost-its-rows.md) too.
 
-**Open.** The kept head can still [need the object store](../old-cache-directory-needs-the-object-store.md).
+**Open.** The kept head can still [need the object store](old-cache-directory-needs-the-object-store.md).
 
 **Cost.** `Close` of a large view takes as long as writing its unsaved rows. During a replacement, shared memory holds both sets of rows, and the earlier set keeps its erased content until the view serves.
 If the tmpfs lacks that room, the process continues in private memory. Without a majority, a start waits one timeout for its grants.

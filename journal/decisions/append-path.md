@@ -134,7 +134,7 @@ against 5.2 on 200 shards, and 5.6 against 5.4 at 40,000/s, with no lower latenc
 
 **Fewer threads**, on 200 shards. `GOMAXPROCS` of 2 and 1 gave 4.1 and 2.5 cores, for a visible p50 of 13 and 58 ms, with 1.9 and 0.8 cores stolen.
 
-**A follower commits once it and the leader have synced.** That would save one or two hops. [The earlier attempt](../commit-path.md) could fork after a restore of the leader.
+**A follower commits once it and the leader have synced.** That would save one or two hops. [The earlier attempt](commit-path.md) could fork after a restore of the leader.
 A nonce should prevent that: the leader's announcement echoes it, and the follower replaces it whenever it answers a query. But followers would then apply entries beyond the
 leader's commit index, on which confirmed reads rest:
 

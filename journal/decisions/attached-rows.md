@@ -18,7 +18,7 @@ A file on a disk is therefore rewritten in full at least every 30 s under defaul
 `dirty_background_ratio`, so writeback would never pause (not measured). Append-only slabs were not built: they write 36 MB/s before
 compaction, and their garbage is memory. The rows are in tmpfs.
 
-That loses them at a reboot, so the paced saver ([saved-state.md](../saved-state.md)) stays as the copy on the disk. It already had a budget,
+That loses them at a reboot, so the paced saver ([saved-state.md](saved-state.md)) stays as the copy on the disk. It already had a budget,
 authentication and erasure, and it reads the caches of earlier releases. It saves at `Close` only up to 16 MiB, after which nothing
 stays in shared memory, or if there is no shared memory. The cost: after an orderly reboot a large view has only its last background save, or none.
 

@@ -9,7 +9,7 @@ A missed spelling split a shipment, hid a hold or let a condition pass. A contai
 
 | Option | Result |
 |---|---|
-| List more spellings in readers | [Undone twice](../capitalized-scheme.md). |
+| List more spellings in readers | [Undone twice](../bugs/capitalized-scheme.md). |
 | A normalized hash in each event | It would survive erasure, but needs another entry format and helps no stored event. |
 | A verdict | Impossible: a stub has no key. |
 | Normalize in writers, and refuse at admission | Chosen. The read path for stored spellings stays. |
@@ -26,7 +26,7 @@ TypeScript has its own parser, because its `URL` resolves dot segments and Go's 
 
 | Case | State |
 |---|---|
-| An expired row beside a second unlisted spelling | Fixed: the view always searches. That [costs a read of those events](../other-hosts-digital-link.md), whose number can no longer grow. |
+| An expired row beside a second unlisted spelling | Fixed: the view always searches. That [costs a read of those events](../bugs/other-hosts-digital-link.md), whose number can no longer grow. |
 | A hold whose events are all erased singly | Open: the stubs keep only a hash of the spelling, though [postings could find most](../reviews/custody.md). `TestEventsUnderAnotherHostsDigitalLink` is expected to fail. |
 | An index without the spelling's postings | Fixed later by [a pass over all history](stored-spellings.md), evicted segments included. |
 | Keys that were stored in capitals | They join that case. Without that pass, a condition missed them, and so did `holdings` once their row had expired. |

@@ -3,7 +3,7 @@
 ## Problem
 
 On Zen 3 machines with 3,200 signers, the AVX2 point kernels took 33% of a live view and 14% of a node, and checking receipts
-30% of a writer. [signatures.md](../signatures.md) has the earlier design.
+30% of a writer. [signatures.md](signatures.md) has the earlier design.
 
 The first guess was cache misses in 75 MiB of key tables. The profile's samples were spread almost evenly over the addition
 kernel, with about a tenth on its table loads. The cost was arithmetic.
@@ -103,7 +103,7 @@ target in 53,000 batches.
 
 A key's large table now has four blocks of 8 teeth (48 KiB), and the wide base table two of 16 (6 MiB). That leaves 48 additions and 7 doublings, not 15.
 Each addition also prefetches the matching entries of the next group of eight, so only a call's first group waits for memory.
-These are µs an event of a whole live view with AVX2, by the paired method of [view-cost.md](../view-cost.md#threads-again).
+These are µs an event of a whole live view with AVX2, by the paired method of [view-cost.md](view-cost.md#threads-again).
 
 | Variant | First comparison | Second | With a backlog and one processor, mean of 2 | The same, mean of 6 |
 |---|---|---|---|---|

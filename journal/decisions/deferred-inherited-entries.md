@@ -3,7 +3,7 @@
 ## Problem
 
 A recovery's founder must keep its uncommitted entries, since a lost node may have completed their majority. It committed and applied them alone.
-A later recovery that named it as lost need not find them, so it [kept a record that the shard lacked](../two-recoveries-leave-a-diverged-founder.md).
+A later recovery that named it as lost need not find them, so it [kept a record that the shard lacked](../bugs/two-recoveries-leave-a-diverged-founder.md).
 
 ## Design
 

@@ -15,7 +15,7 @@ A narrowed copy cannot prove the objects that it omits, so `objectsHash` stays a
 
 | Alternative | Why not |
 |---|---|
-| A new strong hash in place of `objectsHash` | A repeated import would differ from the stored copy, and [revive a withdrawn event](../transaction-correction-ignored.md). The old value stays, and a second field covers only what it omits. |
+| A new strong hash in place of `objectsHash` | A repeated import would differ from the stored copy, and [revive a withdrawn event](../bugs/transaction-correction-ignored.md). The old value stays, and a second field covers only what it omits. |
 | That field only where it is not empty | A new copy would look like a stored one, and a correction that adds a lot would make the holder unknown. The separator is always written. |
 | Ignore transactions in every loose match | A declaration would withdraw its correction wherever the original is absent. Two known lists must be equal. |
 

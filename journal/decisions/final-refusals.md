@@ -3,8 +3,8 @@
 ## Problem
 
 A copy of an entry can wait in a paused node while another copy is refused. If the shard's state then changes, the first is saved.
-Two cases were open: [another process submits the same bytes](../submit-refused-before-a-rotation-back.md) and reports the refusal, and
-[a rotation back](../rotation-back-reorders-a-writer.md) saves a Writer's entry after its later ones.
+Two cases were open: [another process submits the same bytes](../bugs/submit-refused-before-a-rotation-back.md) and reports the refusal, and
+[a rotation back](../bugs/rotation-back-reorders-a-writer.md) saves a Writer's entry after its later ones.
 
 ## Options
 

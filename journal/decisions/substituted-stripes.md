@@ -2,7 +2,7 @@
 
 ## Problem
 
-A dead replica took both spare stripes with it, so each stall of a relay reached its subtree. [The first design](../striped-fan-out.md) rejected substitutes, because they need a detector and add load during a failover.
+A dead replica took both spare stripes with it, so each stall of a relay reached its subtree. [The first design](striped-fan-out.md) rejected substitutes, because they need a detector and add load during a failover.
 
 The simulation of `internal/fanout` had 56 views at 24 MB/s. These are the p99 delays of the slowest healthy view over 2 s, in ms, for three seeds:
 

@@ -3,7 +3,7 @@
 ## Problem
 
 `.ci/run` took 28 to 40 minutes on 32 cores. Its 17 steps ran one after another, each package with clusters waited for its slowest
-test, and `set -e` hid every step after a failure. Earlier attempts with `go test -p` [overloaded the machine](../flaky-tests.md),
+test, and `set -e` hid every step after a failure. Earlier attempts with `go test -p` [overloaded the machine](../reviews/flaky-tests.md),
 because it counts tests, whose costs range from milliseconds to 1,200 CPU seconds.
 
 ## Options

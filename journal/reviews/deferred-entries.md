@@ -26,7 +26,7 @@ The commit also doubled the default of `-delay-step`, which halved the tested de
 
 ## Old images and lost disks on a majority
 
-**Agreed that it is a limit.** The two runs of [the argument](../recover-trusted-a-rebooted-disk.md) end in equal states on every node, and the second has destroyed every copy of the receipt.
+**Agreed that it is a limit.** The two runs of [the argument](../bugs/recover-trusted-a-rebooted-disk.md) end in equal states on every node, and the second has destroyed every copy of the receipt.
 So no design can restore or detect it from the nodes.
 
 That `recover` then needs no accepted loss is a choice, as the argument says: it could refuse in both runs. The choice is acceptable, because the shard elects no leader until an operator runs `recover`,

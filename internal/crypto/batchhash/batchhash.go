@@ -1,7 +1,7 @@
 // Package batchhash computes the SHA-256 hashes of many short messages, 16 at a time in AVX-512
 // lanes or two at a time with the SHA extensions. It uses crypto/sha256 on other processors, and
 // wherever that is faster.
-// journal/view-cost.md has the measurements.
+// journal/decisions/view-cost.md has the measurements.
 package batchhash
 
 //go:generate go run -C ../simd/generator . -kernels batchhash -out ../../batchhash/kernel_amd64.s

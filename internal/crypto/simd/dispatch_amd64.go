@@ -8,7 +8,7 @@ import (
 
 // usesIFMA selects the kernels. Setting the environment
 // variable CHAINLOG_DISABLE_AVX512 to any value selects AVX2, to measure or test what other
-// processors run (journal/signatures.md).
+// processors run (journal/decisions/signatures.md).
 var usesIFMA = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2 &&
 	os.Getenv("CHAINLOG_DISABLE_AVX512") == ""
 

@@ -9,7 +9,7 @@
 //
 // Lanes are independent, so a bad signature does not slow down the others, and no verdict is
 // randomized. Running time depends on the inputs, so Sign suits only keys that protect nothing.
-// journal/signatures.md has the alternatives and their measurements.
+// journal/decisions/signatures.md has the alternatives and their measurements.
 package simd
 
 //go:generate go run -C generator . -out ../kernels_amd64.s

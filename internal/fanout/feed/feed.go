@@ -20,7 +20,7 @@ const (
 	// maxWriteBytes is the soft limit on the pages that one write to a subscriber carries.
 	maxWriteBytes = 1 << 20
 	// catchUpRetentionFactor multiplies a relay's retention until MaxPageAge after it has caught up. Views
-	// that restart together need the same pages seconds apart. See journal/catch-up.md.
+	// that restart together need the same pages seconds apart. See journal/decisions/catch-up.md.
 	catchUpRetentionFactor = 8
 )
 

@@ -16,7 +16,7 @@ const (
 	// queue up are verified as one batch, so a consumer that falls behind becomes more efficient.
 	maxBatchBytes = 1 << 20
 	// maxQueuedBytes bounds the pages from stripes, which never wait for the consumer. Further ones are dropped, and
-	// repaired later. A consumer that catches up keeps them, so that its stream need only fill the gap (journal/catch-up.md).
+	// repaired later. A consumer that catches up keeps them, so that its stream need only fill the gap (journal/decisions/catch-up.md).
 	maxQueuedBytes = 512 << 20
 )
 

@@ -9,7 +9,7 @@ import (
 
 // directConn is a TCP connection that waits in the Go runtime's poller, but makes its system calls
 // with callSocket. After each idle period, an ordinary call would also wake the runtime's monitor
-// thread, which then polls every 20 µs. See journal/view-cost.md.
+// thread, which then polls every 20 µs. See journal/decisions/view-cost.md.
 type directConn struct {
 	net.Conn
 	rawConn syscall.RawConn

@@ -50,7 +50,7 @@ func newSocketListener(listener net.Listener, handshakes *budget.Pool) *socketLi
 }
 
 // handshakeQueue paces key exchanges. After a failure thousands of writers connect at once, and their
-// handshakes would starve the connected writers, which would then reconnect too (journal/commit-path.md).
+// handshakes would starve the connected writers, which would then reconnect too (journal/decisions/commit-path.md).
 type handshakeQueue struct {
 	// turn is a first-in, first-out mutex.
 	turn    chan struct{}

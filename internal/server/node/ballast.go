@@ -106,7 +106,7 @@ func (n *Node) createBallast() error {
 			continue
 		}
 		// Random bytes take their space on a file system that compresses, too. crypto/rand would be
-		// slower, and a garbage collection cannot preempt it (journal/garbage-collection.md).
+		// slower, and a garbage collection cannot preempt it (journal/decisions/garbage-collection.md).
 		var seed [32]byte
 		cryptorand.Read(seed[:])
 		content := make([]byte, ballastBytes)

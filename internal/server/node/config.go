@@ -58,7 +58,7 @@ type Config struct {
 	// TrustDiskAfterReboot lets replicas vote after a reboot without first hearing from their
 	// peers, so a shard resumes with a bare majority. It is off because a disk restored from an
 	// old image could then elect a leader that lacks acknowledged entries. Enable it only where
-	// disks are never restored in place. See journal/restart-rule.md.
+	// disks are never restored in place. See journal/bugs/restart-rule.md.
 	TrustDiskAfterReboot bool `json:"trust_disk_after_reboot,omitempty"`
 	// MonitoringAddress is the host:port of the plain HTTP listener for /metrics, /livez and
 	// /readyz. Empty disables the listener.

@@ -15,7 +15,7 @@ import (
 const conditionMarker = 0xC0
 
 // Condition lets an entry be saved only if the latest event with the key of its first event, in any
-// spelling, is at LastPosition. journal/conditional-appends.md has the design.
+// spelling, is at LastPosition. journal/decisions/conditional-appends.md has the design.
 //
 // On a tombstone it is an entry.ErasureCondition: LastPosition is its Position, SpellingHashes are its
 // WatchedKeyHashes, and ObservedPosition is at least LastPosition, so that only a later event fails it.

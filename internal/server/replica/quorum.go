@@ -5,7 +5,7 @@ import "slices"
 // Raft counts its quorums in voters, but the disks that may be lost are counted in nodes of the replica
 // set. The two differ while some nodes do not vote, or vote under two Raft IDs. So a membership takes
 // proposals only if each of its quorums spans as many nodes as a majority of the set, and a leader never
-// changes such a membership into one with a smaller quorum. journal/restart-rule.md gives the argument.
+// changes such a membership into one with a smaller quorum. journal/bugs/restart-rule.md gives the argument.
 
 // isPlaceholder reports whether id is a voter that belongs to no node. It never votes or acknowledges,
 // so it only raises the quorum: three replicas and a placeholder need all three replicas.

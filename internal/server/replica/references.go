@@ -14,7 +14,7 @@ import (
 )
 
 // A follower sends a large bundle to all its peers, and the leader's append names it by its SHA-256.
-// Every link then carries only its sender's share of the entries (journal/commit-path.md). The
+// Every link then carries only its sender's share of the entries (journal/decisions/commit-path.md). The
 // recipient restores the original message before Raft sees it.
 
 const (

@@ -11,7 +11,7 @@ import (
 // be removed, so that it can join under a new Raft ID.
 const confirmationTimeout = time.Second
 
-// restoreState classifies the disk as current, unconfirmed or stale. journal/restart-rule.md gives
+// restoreState classifies the disk as current, unconfirmed or stale. journal/bugs/restart-rule.md gives
 // the argument for the rules in this file.
 func (r *Replica) restoreState(recovered replay, isComplete bool) {
 	r.state = recovered.state

@@ -16,7 +16,7 @@ const (
 	// holds them meanwhile, so it bounds only the work of a restart.
 	syncInterval = 4 * time.Second
 	// While the node's log exceeds busyLogBytes, busySyncInterval applies. Unsynced records keep their
-	// memory and their log files from being reused, and both are slower when new (journal/disk.md).
+	// memory and their log files from being reused, and both are slower when new (journal/measurements/disk.md).
 	busySyncInterval = time.Second
 	busyLogBytes     = 256 << 20
 	// A sync of less than smallSyncBytes also waits for a tick that all shards share.

@@ -76,7 +76,7 @@ type ArchiveStatus struct {
 
 // Archiver moves a shard's sealed segments to the object store. Every replica runs one, and needs no
 // lock on the store: it trusts only objects that it has read, and deletes only those that precede one
-// which a majority has read. journal/object-store.md gives the argument.
+// which a majority has read. journal/decisions/object-store.md gives the argument.
 type Archiver struct {
 	shard  *ShardStore
 	config ArchiveConfig

@@ -13,7 +13,7 @@ import (
 // EraseMethod selects how compaction removes bodies from a segment.
 type EraseMethod int
 
-// The erase methods. journal/compaction.md compares them.
+// The erase methods. journal/decisions/compaction.md compares them.
 const (
 	// EraseAutomatically erases in place until more than 1/16 of a segment would
 	// be wasted, and then rewrites it if the disk has room.

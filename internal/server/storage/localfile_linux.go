@@ -24,7 +24,7 @@ func (f localFile) FreeIfRemoved() {
 	}
 }
 
-// WriteUncached uses direct I/O; see journal/segment-format.md. A file system
+// WriteUncached uses direct I/O; see journal/decisions/segment-format.md. A file system
 // without it refuses the flag, and the write goes through the page cache.
 func (f localFile) WriteUncached(data []byte, offset int64) error {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// openForWriting bypasses the page cache where the file system can (journal/wal.md).
+// openForWriting bypasses the page cache where the file system can (journal/decisions/wal.md).
 func openForWriting(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DIRECT, 0o600)
 	if errors.Is(err, unix.EINVAL) {

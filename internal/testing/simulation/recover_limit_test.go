@@ -7,7 +7,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
-// journal/recover-trusted-a-rebooted-disk.md argues that no node can tell the two runs apart.
+// journal/bugs/recover-trusted-a-rebooted-disk.md argues that no node can tell the two runs apart.
 func TestOnlyAHeadShowsTheReceiptsOfAnOldImageAndALostDisk(t *testing.T) {
 	for _, hasLostReceipt := range []bool{false, true} {
 		runWithLeader(t, threeLedByB, func(s *transcript) {

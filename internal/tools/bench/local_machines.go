@@ -86,7 +86,7 @@ func (r *localRun) addWorkerMachines(ctx context.Context, plan *Plan, workerComm
 		}
 		if r.cluster != nil {
 			// The workers stand for other machines. On a saturated one they must not starve the
-			// nodes' log writers, nor starve themselves (journal/connections.md).
+			// nodes' log writers, nor starve themselves (journal/decisions/connections.md).
 			machine.command = slices.Concat([]string{"nice", "-n", "3"}, machine.command)
 		}
 		if r.network != nil {

@@ -5,7 +5,7 @@
 // collected in memory, sorted, and stored as a run: a sequence of packed pages
 // that covers a range of positions. Every mergeFanIn adjacent runs of one tier
 // are merged into one run of the next, so a lookup seeks in a logarithmic number
-// of runs. See journal/indexes.md. The runs of evicted records become stored runs, most of
+// of runs. See journal/decisions/indexes.md. The runs of evicted records become stored runs, most of
 // whose bytes are in the object store.
 package index
 

@@ -16,7 +16,7 @@ func sortPostings(postings []Posting) []Posting {
 
 // sortInto is a stable most-significant-digit radix sort on Term.High. Hashes
 // spread evenly over its buckets, and a stream's postings arrive in order, so few
-// comparisons remain. See journal/indexes.md.
+// comparisons remain. See journal/decisions/indexes.md.
 func sortInto(sorted, postings []Posting) {
 	lowest, highest := ^uint64(0), uint64(0)
 	for i := range postings {
