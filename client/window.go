@@ -16,7 +16,9 @@ const (
 	// overloadWindowGrowth is the growth for each saved entry after overload.
 	overloadWindowGrowth = 0.25
 	// An entry may spend 1/queueingShare of its timeout in queues beyond the Writer.
-	queueingShare = 4
+	// Up to twice that is jitter, unless the latency rises maxJitterRises times without returning, as in a queue that grows.
+	queueingShare  = 4
+	maxJitterRises = 3
 	// congestionDelay of queueing makes a Writer with entries in flight hold the next ones until it
 	// has congestedBatchEntries. Each request costs both sides more than several entries in it do.
 	// Holding doubles the latency of the held entries, so it starts only far past the usual one.
@@ -33,6 +35,8 @@ type window struct {
 	latency, minLatency time.Duration
 	// credit is the node's limit on the entries in flight, or 0 if it sets none.
 	credit int
+	// riseCount counts the attempts that took longer than their predecessor, since the last one within its share.
+	riseCount int
 }
 
 func (w *window) getLimit() int { return min(int(w.size), cmp.Or(w.credit, math.MaxInt)) }
@@ -54,12 +58,19 @@ func (w *window) halve(sentCount int) { w.size, w.isOverloaded = float64(max(sen
 
 // observeSaved adapts to an attempt that took latency, for an entry with the given timeout.
 func (w *window) observeSaved(latency, timeout time.Duration, inFlightCount int) {
+	if latency > w.latency {
+		w.riseCount++
+	}
 	// The only attempt of a window waited behind no other, so a higher latency is the path's own.
 	if w.latency = latency; w.minLatency == 0 || latency < w.minLatency || w.size < 2 && inFlightCount == 0 {
 		w.minLatency = latency
 	}
+	queueTime := latency - w.minLatency
+	if queueTime <= timeout/queueingShare {
+		w.riseCount = 0
+	}
 	switch {
-	case latency-w.minLatency > timeout/queueingShare:
+	case w.riseCount >= maxJitterRises || queueTime > 2*timeout/queueingShare:
 		// A slow link refuses nothing, so delay is its only signal. This halves the size in a round trip.
 		w.size, w.isOverloaded = max(min(w.size, float64(inFlightCount+1))-0.5, 1), true
 	case w.isOverloaded:

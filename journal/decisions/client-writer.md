@@ -72,3 +72,12 @@ Every connection is cold in the cache when its turn comes.
 
 Signing and writing on the caller's goroutine was not built. A blocking `Append` already hands its
 core to the sender, and `AppendAsync` would lose its batching and could block on a paused leader.
+
+## Jitter is no queue
+
+With a timeout of 750 ms and up to 300 ms of jitter, the window allowed 35 entries a second: each late round trip halved it, although the next was timely.
+A delay between a quarter and half of the timeout now counts only once the latency has risen three times without returning. That model
+(`TestJitterWithinTheTimeoutKeepsTheWindowOpen`) then gives 1,146 a second.
+
+Waiting for two late round trips was tried first. It gave 674 a second, but a growing queue reached half of the timeout meanwhile, and the model
+of a standing queue above had 1,481 receipts and 1,523 unknown outcomes.
