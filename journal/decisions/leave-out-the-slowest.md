@@ -60,3 +60,5 @@ The verdict ends at most 1.9 s after its cause. Five kinds of equal noise gave o
 Sixty seeds of `TestSlowLeaderWithoutASuccessorKeepsIssuingReceipts`, in place of its three, showed an older fault. Over a round trip of 300 ms a transfer timed out just before its
 target campaigned, so the election failed, and 9 of 300 runs had a receipt gap above 5 s (11 with the new rule). The timeouts of a transfer and of its election now include the measured round trip,
 and none of 120 runs of the three affected cases has such a gap.
+
+[Real processes](../measurements/slow-and-returning-replicas.md) have their own entry.
