@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -98,11 +99,22 @@ func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	case request.Method == http.MethodPost && request.URL.Path == "/v1/append":
 		h.serveAppend(writer, request)
 	case request.Method == http.MethodPost && holdCommands[request.URL.Path] != nil:
-		h.serveRead(writer, request, readRoute{newCommand: holdCommands[request.URL.Path], arguments: []string{"shard", "key"}, flags: []string{"name", "reason"}})
+		h.serveHoldCommand(writer, request)
 	default:
 		err := entry.Errorf(entry.CodeNotFound, "there is no %s %.80q; see 'chainlog proxy --help'", request.Method, request.URL.Path)
 		proxy.WriteJSON(writer, err.Code, err)
 	}
+}
+
+// serveHoldCommand refuses a body. If it ignored a name there, the command would place or release the hold without a name.
+func (h *proxyHandler) serveHoldCommand(writer http.ResponseWriter, request *http.Request) {
+	const maxBlankBodyBytes = 64
+	if body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBlankBodyBytes)); err != nil || len(bytes.TrimSpace(body)) > 0 {
+		refusal := entry.Errorf(entry.CodeInvalidArgument, "POST %s takes no body; give shard, key, name and reason in the query", request.URL.Path)
+		proxy.WriteJSON(writer, refusal.Code, refusal)
+		return
+	}
+	h.serveRead(writer, request, readRoute{newCommand: holdCommands[request.URL.Path], arguments: []string{"shard", "key"}, flags: []string{"name", "reason"}})
 }
 
 func (h *proxyHandler) serveAppend(writer http.ResponseWriter, request *http.Request) {

@@ -23,6 +23,8 @@ func TestProxyPlacesAndReleasesAHold(t *testing.T) {
 		{"hold/place?shard=nl/rtn&key=box", postBody, entry.CodeUnknownShard},
 		{"hold/place" + query + "&names=tax", postBody, entry.CodeInvalidArgument},
 		{"hold/place" + query + "&reason=%22a%22%20%26%20b", postBody, ""},
+		{"hold/release?shard=nl/rtm&key=MSKU9070323", `{"name":"vet"}`, entry.CodeInvalidArgument},
+		{"hold/place?shard=nl/rtm&key=MSKU9070323", "name=vet", entry.CodeInvalidArgument},
 		{"hold/release" + query, postBody, ""},
 		{"hold/release" + query, postBody, entry.CodeNotFound},
 	} {
