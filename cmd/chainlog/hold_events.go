@@ -138,18 +138,39 @@ func (app *application) placeHold(command *cobra.Command, request *holdRequest) 
 	return app.appendHoldEvents(command.Context(), request, holdtype.FormatType(request.name), shards)
 }
 
+// listOpenHolds returns the holds that `get` shows for the key in any of the request's shards. The merged answer omits a
+// hold of the country's shard that one port has released, although the other ports show it. So that shard is also read alone.
+func (app *application) listOpenHolds(command *cobra.Command, request *holdRequest) (holds []custody.Hold, _ error) {
+	shardLists := [][]entry.ShardName{request.shards}
+	if countryShard := entry.ShardName(request.country); len(request.shards) > 1 && slices.Contains(request.shards, countryShard) {
+		shardLists = append(shardLists, []entry.ShardName{countryShard})
+	}
+	for _, shards := range shardLists {
+		reader, err := app.newReaderOfShards(command, shards, shards, request.key)
+		if err != nil {
+			return nil, err
+		}
+		shipment, err := reader.GetShipment(command.Context(), request.key)
+		if err != nil {
+			return nil, err
+		} else if shipment == nil {
+			continue
+		}
+		for _, hold := range shipment.Holds {
+			if !slices.ContainsFunc(holds, func(listed custody.Hold) bool {
+				return listed.Name == hold.Name && listed.Key == hold.Key && listed.Shard == hold.Shard
+			}) {
+				holds = append(holds, hold)
+			}
+		}
+	}
+	return holds, nil
+}
+
 func (app *application) releaseHold(command *cobra.Command, request *holdRequest) error {
-	reader, err := app.newReaderOfShards(command, request.shards, request.shards, request.key)
+	holds, err := app.listOpenHolds(command, request)
 	if err != nil {
 		return err
-	}
-	shipment, err := reader.GetShipment(command.Context(), request.key)
-	if err != nil {
-		return err
-	}
-	var holds []custody.Hold
-	if shipment != nil {
-		holds = shipment.Holds
 	}
 	var shards []entry.ShardName
 	for _, hold := range holds {

@@ -72,3 +72,18 @@ func TestPlacedHoldShowsInEveryPortUntilItsRelease(t *testing.T) {
 	f.requireSavedIn("[nl/rtm]", "release", "nl/*", "crate")
 	f.requireHold("nl/rtm", "crate", false)
 }
+
+func TestReleaseLiftsAHoldOfTheCountryThatOnePortHasReleased(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}))
+	f.grantNewKey("inspector", "append,read,hold").RequireExitCode(t, 0)
+	f.requireSavedIn("[nl]", "place", "nl", container)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "shard", "create", "nl/rtm")
+	f.requireEffect("inspector", "nl/rtm", container, "customs_release", false)
+	f.requireHold("nl/ams", container, true)
+
+	f.requireSavedIn("[nl]", "release", "nl/ams", container)
+	f.requireHold("nl/ams", container, false)
+	f.requireRefusal("inspector", entry.CodeNotFound, "no open hold", "release", "nl/ams", container)
+}
