@@ -31,6 +31,38 @@ func (r RemovableHolds) ValidateTypes() error {
 	return nil
 }
 
+// CheckPermission fails with entry.CodePermissionDenied if shard has the hold rule, and the key of c could not release one of the holds there.
+// The replicas cannot tell which holds a tombstone removes, so only this check applies the rule to an erasure.
+func (r RemovableHolds) CheckPermission(ctx context.Context, c *Client, shard entry.ShardName) error {
+	if len(r) == 0 || c.signer == nil {
+		return nil
+	}
+	// Any issuer can add grants to a key, so the paging ends at the first that suffice.
+	query := newHeldGrantsQuery(c.signer.GetPublicKey())
+	query.isSufficient = func(state *writerState) bool { return r.checkGrants(state) == nil }
+	state, err := c.getAgreedGrants(ctx, shard, query)
+	// The refusal of a tombstone names the reason why a key has no grant.
+	if err != nil || len(state.grants) == 0 {
+		return err
+	}
+	return r.checkGrants(state)
+}
+
+func (r RemovableHolds) checkGrants(state *writerState) error {
+	for _, eventType := range r {
+		// AllHolds gives the empty name, whose release type is a prefix of every other.
+		name, _ := holdtype.ParseType(eventType)
+		releaseType := holdtype.FormatReleaseType(name)
+		// Before the hold rule, no grant is denied holds or has the permission.
+		if !slices.ContainsFunc(state.grants, func(grant HeldGrant) bool {
+			return !grant.isDeniedHolds && (!grant.Permissions.Contains(entry.PermissionHold) || grant.AllowsType(releaseType))
+		}) {
+			return entry.Errorf(entry.CodePermissionDenied, "--remove-hold %s needs a grant in %s with the permission hold and the type %s; nothing was erased", eventType, state.shard, releaseType)
+		}
+	}
+	return nil
+}
+
 func (r RemovableHolds) hasAll() bool { return slices.Contains(r, AllHolds) }
 
 // CheckHolds fails with entry.CodeUnsafeChange unless r covers holds.

@@ -46,7 +46,7 @@ merges. If a port's key also has events in its country's shard, name that shard 
 reads one event a line, with "position" and "index" as 'chainlog history --json' prints them.
 
 It refuses to change which open customs holds a key has, its own or its containers', unless --remove-hold
-names each of them. That check needs the read permission.
+names each of them. That check needs the read permission, and --remove-hold the permission hold.
 
 It prints how many events each stored key matched, and a receipt for each tombstone. It warns of a
 key without events, and of each other key that keeps a copy of an erased EPCIS event. If no key
@@ -96,6 +96,14 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 	for shard := range keyShards {
 		if !slices.Equal(request.Shards, []entry.ShardName{shard}) {
 			return newUsageError(`a key in %s has "shard" %s, but the command erases each key in %v; name only that shard, or remove the member`, options.inputPath, shard, request.Shards)
+		}
+	}
+	// The root keys, which sign a prepared file, have the permission hold.
+	if !options.isDryRun && options.preparePath == "" {
+		if err := cmp.Or(request.RemovableHolds.ValidateTypes(), cmp.Or(client.MapShards(request.Shards, func(shard entry.ShardName) error {
+			return request.RemovableHolds.CheckPermission(ctx, logClient, shard)
+		})...)); err != nil {
+			return err
 		}
 	}
 	keys := request.Keys
