@@ -100,6 +100,35 @@ func TestWriterSignsHoldsAndReleasesUnderAGrantWithThePermission(t *testing.T) {
 	}
 }
 
+func TestRunningWriterSignsAPlainReleaseUnderAGrantThatHasGainedThePermission(t *testing.T) {
+	for _, source := range []string{"hold rule", "later grant"} {
+		t.Run(source, func(t *testing.T) {
+			f := newFixture(t, 1)
+			first := f.Log.AddWriter("officer", entry.PermissionAppend)
+			var second *logtest.Writer
+			if source == "hold rule" {
+				second = f.Log.AddWriter("officer", entry.PermissionAppend)
+			} else {
+				f.Log.StartHoldRule(f.Log.Admin)
+			}
+			writer := f.NewClient(first.Signers[0]).NewWriter(shard, client.WriterOptions{})
+			defer writer.Close()
+			f.appendType(writer, "gate_in")
+			if source == "hold rule" {
+				f.Log.StartHoldRule(f.Log.Admin, second)
+			} else {
+				second = f.Log.AddWriter("officer", entry.PermissionAppend|entry.PermissionHold)
+			}
+			var err error
+			if grant := f.appendType(writer, "released").Grant; grant != second.Grant {
+				err = fmt.Errorf("the release is under grant %d, which lacks the permission; expected grant %d", grant, second.Grant)
+			}
+			testutil.ExpectFailure(t, "which lacks the permission", err)
+			requireEqual(t, "grant of customs_release", f.appendType(writer, "customs_release").Grant, second.Grant)
+		})
+	}
+}
+
 func TestWriterWithoutThePermissionLosesOnlyItsHold(t *testing.T) {
 	f := newFixture(t, 1)
 	writer := f.newWriter(client.WriterOptions{})

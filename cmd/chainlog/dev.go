@@ -62,7 +62,7 @@ The nodes' restart markers, a few bytes each, stay outside it until a reboot, fo
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "directory", filepath.Dir(defaultConfigPath), "`DIRECTORY` for the cluster's keys, configuration and data")
-	flags.StringSliceVar(&shardNames, "shards", []string{"nl/rtm", "de/ham"}, "`SHARDS` of a new cluster, at most 994 for each country")
+	flags.StringSliceVar(&shardNames, "shards", []string{"nl/rtm", "de/ham"}, "`SHARDS` of a new cluster, at most 992 for each country")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first `PORT` of a new cluster, which uses 8 for each country (default: free ports)")
 	return command
 }

@@ -60,3 +60,4 @@ Two faults showed only in the full suite. `slices.ContainsFunc` copied each even
 And change 18 is one more change in the registry's genesis, so `init` takes one shard fewer.
 
 Fourteen reproductions of earlier bugs append a hold type under a delegated grant. Under the rule they would fail, or pass because of the missing permission. Their copies give those grants `hold`, change nothing else, and pass.
+[A review](../reviews/hold-permission.md) found two more.
