@@ -13,6 +13,7 @@ package view
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"sync/atomic"
 
@@ -110,7 +111,10 @@ func (s *shardView) newRemovedKeysOptions() removedkeys.Options {
 	return options
 }
 
-func (s *shardView) getRemovedKeysName() string { return s.id.String() + ".removed" }
+// getRemovedKeysName includes Definition.Version, since a Mark depends only on the chain and each version removes other keys.
+func (s *shardView) getRemovedKeysName() string {
+	return fmt.Sprintf("%s.v%d.removed", s.id, s.view.definition.Version)
+}
 
 // mayHaveMember reports whether an entry up to position may have added keyHash. It accepts a nil receiver.
 func (r *removedKeys) mayHaveMember(keyHash entry.KeyHash, position uint64) bool {

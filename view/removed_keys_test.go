@@ -366,3 +366,27 @@ func TestRemovedKeysFollowTheChainThatSurvivesARecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestNewVersionDoesNotUseTheRemovedKeysOfItsCacheDirectory(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		f, options := newRemovingFixture(t), newPrivateOptions(t)
+		attesters := f.openAttesters()
+		f.appendExpiredRow()
+		checkpoint := f.appendSnapshot(attesters...)
+		v := f.openView(f.Source, options)
+		v.requireRemoved("expired")
+		testutil.RequireNoError(t, v.Close())
+
+		f.definition.Version++
+		f.definition.GetRetention = func([]byte, string) time.Duration { return day }
+		for _, attester := range f.openAttesters() {
+			attester.listRemoved()
+		}
+		v = f.openView(f.Source, options)
+		v.listRemoved()
+		if state, status := v.getCompleteState("live"), v.getStatus(); state != "e2;" || status.RestoredFrom != checkpoint || status.LacksRemovedKeys {
+			t.Errorf("the key that only version %d removes has the state %q, and status is %+v; expected its event, and a complete set after a start from position %d",
+				f.definition.Version, state, status, checkpoint)
+		}
+	})
+}
