@@ -93,9 +93,11 @@ func TestHoldingsPageOmitsKeyWhoseOnlyEventIsErasedBetweenSteps(t *testing.T) {
 
 func TestHoldingsAreConfirmedAtThePositionOfTheirPage(t *testing.T) {
 	c := newTester(t)
-	c.AdvanceClock(2 * day)
+	c.expireRows("expired")
 	scan := &holdingsScan{shard: viewtest.Shard, party: "carrier", maxCount: 10}
-	testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
+	if testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0)); scan.history == nil {
+		t.Fatal("scan.history is nil, expected the index of a shard with a removed key")
+	}
 	c.Append("box", "loaded", `{"holder":"carrier"}`)
 	page := testutil.Must(runScan(t.Context(), c.View, 0, scan))
 	c.Append("box", "loaded", `{"holder":"importer"}`)

@@ -27,6 +27,7 @@ func TestShipmentsWhileTheHistoryOfAStubIsUnavailable(t *testing.T) {
 		alias := spelling.NewAlias(source.Log.ID, "https://brand.example"+path+"1")
 		writer.AppendEvent(alias.Type, string(alias.Key), string(alias.Payload))
 		attesters := []*logtest.Writer{source.Log.AddWriter("first", entry.PermissionAttest), source.Log.AddWriter("second", entry.PermissionAttest)}
+		writer.AppendEvent("delivered", "expired", `{}`)
 		source.Log.AdvanceClock(2 * day)
 		checkpoint := source.Log.AppendCheckpoint()
 		source.Publish()

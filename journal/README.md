@@ -163,5 +163,6 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [The promise check](reviews/promise-check.md)
 - [Review of the fixes to epochs and recovery](reviews/recovery-fixes.md)
 - [Review of the recovery decision](reviews/recovery.md)
+- [Removed keys, the row store and the saver](reviews/removed-keys.md)
 - [Review of state-first snapshots, batched erasure and supersession](reviews/state-first-snapshots-and-batched-erasure.md)
 - [Review of the tests and CI against c66c6c6](reviews/tests.md)

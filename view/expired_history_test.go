@@ -46,9 +46,11 @@ func TestCompleteRowsReadsOnlyKeysWithExpiredRows(t *testing.T) {
 	for _, test := range []struct {
 		keyCount          int
 		tracksRemovedKeys bool
-	}{{2, false}, {3, false}, {2, true}, {3, true}, {60, true}} {
+	}{{2, false}, {3, false}, {60, false}, {2, true}, {3, true}, {60, true}} {
 		f, keyCount := newFixture(t), test.keyCount
 		f.definition.TracksRemovedKeys = test.tracksRemovedKeys
+		// Without the set, more rows than one round of searches covers need all of their histories.
+		readsAllHistories := !test.tracksRemovedKeys && keyCount > maxConcurrentSearches
 		source, expectedStates := evictedRecordSource{f.Source, map[uint64]bool{}}, map[string]string{}
 		for index := range keyCount {
 			key := fmt.Sprint("key", index)
@@ -60,7 +62,7 @@ func TestCompleteRowsReadsOnlyKeysWithExpiredRows(t *testing.T) {
 			if index%7 == 2 || index%3 == 0 {
 				f.Log.AppendCheckpoint()
 			}
-			source.isEvicted[f.admin.AppendEvent("plain", key, "new")] = expectedStates[key] == ""
+			source.isEvicted[f.admin.AppendEvent("plain", key, "new")] = expectedStates[key] == "" && !readsAllHistories
 			expectedStates[key] += "new;"
 		}
 		v, rows := f.openView(source, Options{}), map[string]Row{}
