@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -122,4 +123,25 @@ func TestReturningReplicaIsLeftOutUntilItIsCurrent(t *testing.T) {
 		s.b.process.run(s.b.process.applyBatches)
 		s.waitUntilLeads(s.b)
 	})
+}
+
+func TestLateLeaderOfFiveLeavesOutNoFastFollower(t *testing.T) {
+	for name, hasSlowFollower := range map[string]bool{"alone": false, "beside a slow follower": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithLeader(t, options{replicaCount: 5, preferredLeader: 2}, func(s *transcript) {
+				s.startWriter(time.Second)
+				if hasSlowFollower {
+					s.a.stopRepeatedly(time.Minute)
+					s.runFor(3 * time.Second)
+				}
+				termCount := len(s.checker.leaders)
+				s.b.linkDelay = lateLinkDelay
+				isFastNode := func(id replica.NodeID) bool { return id != s.b.id && (id != s.a.id || !hasSlowFollower) }
+				isWrong := s.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(s.listLeftOutNodes(), isFastNode) })
+				s.require(!isWrong, "the nodes %v are left out, expected only slow ones", s.listLeftOutNodes())
+				s.require(s.findLeader() != nil && isFastNode(s.findLeader().id), "no fast node leads after 5 s")
+				s.require(len(s.checker.leaders) == termCount+1, "%d leaders were elected, expected 1", len(s.checker.leaders)-termCount)
+			})
+		})
+	}
 }
