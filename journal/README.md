@@ -166,3 +166,4 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Removed keys, the row store and the saver](reviews/removed-keys.md)
 - [Review of state-first snapshots, batched erasure and supersession](reviews/state-first-snapshots-and-batched-erasure.md)
 - [Review of the tests and CI against c66c6c6](reviews/tests.md)
+- [Unreachable relays and slow replicas (model-reviewed)](reviews/unreachable-relays-and-slow-replicas.md)

@@ -55,6 +55,7 @@ The verdict ends at most 1.9 s after its cause. Five kinds of equal noise gave o
 | The majority's delay is the mean of a link's directions | With two slow machines, one was left out in 100 of 100 seeds | The slower direction |
 | A gain is relative to the majority's mean delay | When all three links became 150 to 250 ms long, the leader handed over: reports of the third link are older than a node's own samples | Relative to its latest delay too |
 | Other nodes' noise raises the score that a slow link has to lose | Two slow nodes of five returned only after 5 s | It raises only the score that starts a verdict |
+| Every link is compared with the fastest majority | [A slow leader of five found all its followers slow](../bugs/slow-leader-of-five-kept-its-leadership.md) | With its own observer's delay to a majority |
 | A Writer sends its five pings back to back, and the limit is 10 ms | Each run at 40,000 events/s had a second with an ack p50 of 13 to 72 ms, against 7, about 10 s after the writers' first check. The likely cause, not isolated: the pings fell into step with the node's rounds, which a new stream's first request skips, so all Writers moved together | Random spacing and start, 20 ms, and the first ping does not count |
 
 Sixty seeds of `TestSlowLeaderWithoutASuccessorKeepsIssuingReceipts`, in place of its three, showed an older fault. Over a round trip of 300 ms a transfer timed out just before its

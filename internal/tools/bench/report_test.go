@@ -21,7 +21,11 @@ func TestTraceStagesSumToTheMeanVisibleLatency(t *testing.T) {
 		writers[index].Stages.addAttempt(&attempt{submittedAt: unit, finishedAt: 10 * unit}, &client.Trace{StartTime: clock.origin.Add(3 * unit), Stages: stages}, clock, 1)
 	}
 	view := &viewResult{Series: []visibilitySeries{{1, []int64{12000}}, {1, []int64{20000}}}}
-	stages := buildTraces(plan, [][]*writerResult{writers}, [][]*viewResult{{view}})[0].Stages
+	traces := buildTraces(plan, [][]*writerResult{writers}, [][]*viewResult{{view}})
+	if len(traces) != 1 || traces[0].Shard != "nl/aaa" {
+		t.Fatalf("got %v, expected one trace, of nl/aaa", traces)
+	}
+	stages := traces[0].Stages
 	expected := []struct {
 		name      string
 		mean, p99 float64
