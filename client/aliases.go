@@ -43,7 +43,7 @@ func (c *Client) FindUnlistedSpellings(ctx context.Context, shard entry.ShardNam
 		for _, link := range part {
 			isRequested[entry.HashKey(shardID, []byte(spelling.GetAliasKey(shardID, link)))] = true
 		}
-		for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: slices.Collect(maps.Keys(isRequested)), AllowIncomplete: options.AllowIncomplete}) {
+		for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: slices.Collect(maps.Keys(isRequested)), AllowIncomplete: options.AllowIncomplete, RequiresAliases: true}) {
 			if err != nil {
 				return nil, err
 			}
@@ -57,7 +57,8 @@ func (c *Client) FindUnlistedSpellings(ctx context.Context, shard entry.ShardNam
 	return slices.Sorted(maps.Keys(spellings)), nil
 }
 
-// requireMigration fails unless the registry records the migration of the country of shard. That record follows the aliases of all shards.
+// requireMigration fails unless the registry records the migration of the country of shard. Replicas of release 8709d7a4
+// ignore Query.RequiresAliases. The record alone proves no aliases, since a shard can be restored from an earlier backup.
 func requireMigration(ctx context.Context, c *Client, shard entry.ShardName) error {
 	state, err := c.GetCachedRegistry(ctx, shard.GetCountry())
 	if err == nil && state.NeedsMigration() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/migrationmarker"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -31,10 +32,13 @@ func (c *Client) FindPositions(ctx context.Context, shard entry.ShardName, query
 		// The first list is short, because many callers need only the first matches.
 		for limit := uint32(maxRequestPositions); err == nil && scope.FirstPosition <= scope.TreeSize; limit = proof.MaxListPositions {
 			var list SignedPositionList
-			if list, err = c.findNextPositions(ctx, shard, scope, limit, query.AllowIncomplete); err == nil && !yield(list, nil) {
+			if list, err = c.findNextPositions(ctx, shard, scope, limit, query); err == nil && !yield(list, nil) {
 				return
 			}
 			scope.FirstPosition = list.LastPosition + 1
+		}
+		if query.RequiresAliases && entry.GetCode(err) == entry.CodeNotFound {
+			err = migrationmarker.NewError(shard)
 		}
 		if err != nil {
 			yield(SignedPositionList{}, err)
@@ -76,11 +80,11 @@ func (c *Client) resolveQuery(ctx context.Context, shard entry.ShardName, query 
 	return scope, err
 }
 
-func (c *Client) findNextPositions(ctx context.Context, shard entry.ShardName, scope proof.PositionList, limit uint32, allowIncomplete bool) (SignedPositionList, error) {
+func (c *Client) findNextPositions(ctx context.Context, shard entry.ShardName, scope proof.PositionList, limit uint32, query Query) (SignedPositionList, error) {
 	fetch := func(ctx context.Context, endpoint Endpoint) (SignedPositionList, error) {
-		return c.fetchPositions(ctx, endpoint, shard, scope, limit)
+		return c.fetchPositions(ctx, endpoint, shard, scope, limit, query.RequiresAliases)
 	}
-	if allowIncomplete {
+	if query.AllowIncomplete {
 		return CallReplicas(ctx, c, shard, fetch)
 	}
 	agreed, err := callMajority(ctx, c, shard, fetch, func(a, b SignedPositionList) bool { return a.ComputeDigest() == b.ComputeDigest() })
@@ -93,8 +97,8 @@ func (c *Client) findNextPositions(ctx context.Context, shard entry.ShardName, s
 }
 
 // fetchPositions completes list with the answer of endpoint, and verifies that node's signature.
-func (c *Client) fetchPositions(ctx context.Context, endpoint Endpoint, shard entry.ShardName, list proof.PositionList, limit uint32) (SignedPositionList, error) {
-	request := &api.FindPositionsRequest{Shard: string(shard), FromPosition: list.FirstPosition, ToPosition: list.TreeSize, Limit: limit}
+func (c *Client) fetchPositions(ctx context.Context, endpoint Endpoint, shard entry.ShardName, list proof.PositionList, limit uint32, requiresAliases bool) (SignedPositionList, error) {
+	request := &api.FindPositionsRequest{Shard: string(shard), FromPosition: list.FirstPosition, ToPosition: list.TreeSize, Limit: limit, RequiresAliases: requiresAliases}
 	request.Selector = &api.FindPositionsRequest_Kind{Kind: uint32(list.Selector.Kind)}
 	if list.Selector.KeyHash != (entry.KeyHash{}) {
 		request.Selector = &api.FindPositionsRequest_KeyHash{KeyHash: list.Selector.KeyHash[:]}

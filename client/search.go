@@ -35,6 +35,9 @@ type Query struct {
 	// AllowIncomplete accepts the matches that one replica lists, and an unconfirmed head, so that
 	// the search works while the shard has no majority. That replica can omit any of them.
 	AllowIncomplete bool
+	// RequiresAliases makes the search fail with entry.CodeNotReady unless the shard has the marker of `chainlog upgrade migrate`
+	// up to the search's last position. Set it only if MayHaveUnlistedSpellings is true.
+	RequiresAliases bool
 }
 
 // FindRecords yields all accepted records that match query in order of position: those that

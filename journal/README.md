@@ -134,6 +134,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [The roofline and the targets at the release](measurements/roofline.md)
 - [Rounds, admission and curve arithmetic together, on one idle machine](measurements/rounds-and-admission-on-one-machine.md)
 - [The full load on many machines](measurements/scale.md)
+- [A slow replica, a failover and a return on one machine](measurements/slow-and-returning-replicas.md)
 - [What a snapshot costs](measurements/snapshot-cost.md)
 - [Where a receipt's time goes on separate machines](measurements/stages-on-separate-machines.md)
 - [Every interface, on small and large inputs](measurements/width.md)
@@ -157,6 +158,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Inputs, feeds and hosts](reviews/inputs-feeds-and-hosts.md)
 - [Review of the reviewers' fixes](reviews/last-fixes.md)
 - [Known issues that no fix can remove](reviews/limits.md)
+- [Review of `upgrade migrate` and of the tests that it changed](reviews/migration.md)
 - [Review: continuous archive, second store and flat disks](reviews/object-store-growth.md)
 - [Review of admission by delay](reviews/overload.md)
 - [Review of port opening, port proofs and attesters](reviews/ports.md)

@@ -147,6 +147,17 @@ func TestQueryOfTwoCountriesCoversUnlistedSpellingsWithoutSendingThem(t *testing
 	f.requireItemCustody("carrier", 1)
 }
 
+func TestQueryOfTwoCountriesFindsAHolderUnderTheOtherCountrysSpelling(t *testing.T) {
+	t.Parallel()
+	const path = "/01/04012345123456/21/7"
+	const link = "https://id.gs1.org" + path
+	f := startResidencyFixture(t, entry.FeatureLevelInitial)
+	f.appendPacking("nl/rtm", link, "item", link, "item")
+	f.appendEvent("de/ham", "customs_hold", "https://german.example"+path, `{"holder":"depot"}`)
+	f.Migrate()
+	f.requireItemCustody("depot", 1)
+}
+
 func TestQueryOfTwoCountriesFindsAHoldThatOnlyItsReferenceNames(t *testing.T) {
 	t.Parallel()
 	const path = "/01/04012345123456/21/7"

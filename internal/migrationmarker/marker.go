@@ -45,6 +45,16 @@ func ListSigners(state *verifier.Verifier) (signers []entry.PublicKey) {
 	return signers
 }
 
+// HasMarker reports whether state has a marker up to position, whether or not the registry has recorded its signer.
+func HasMarker(state *verifier.Verifier, position uint64) bool {
+	for _, revocation := range state.GetRevocations().ListRevocationsOf(Key) {
+		if revocation.Country == "" && revocation.Position <= position {
+			return true
+		}
+	}
+	return false
+}
+
 // IsMigrated reports whether the shard with state needs no migration, or has had it by the position of state.
 // The result is false if registry is too old to show that.
 func IsMigrated(registry *verifier.Registry, state *verifier.Verifier) bool {

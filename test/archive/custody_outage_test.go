@@ -3,6 +3,7 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/client"
@@ -27,8 +28,9 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 		return custody.Hold{Shard: "nl", Key: key, Position: appendEvent("customs_hold", key)}
 	}
 	const linkPrefix = "https://id.gs1.org/01/04012345123456/21/"
-	appendEvent("gate_in", linkPrefix+"recent")
-	appendEvent("gate_in", linkPrefix+"released")
+	for _, serial := range []string{"recent", "released", "later", "releasedLater"} {
+		appendEvent("gate_in", linkPrefix+serial)
+	}
 	const erasedSpelling = "https://brand.example/01/04012345123456/21/erased"
 	appendEvent("gate_in", erasedSpelling)
 	cluster.MustRun("", "erase", "nl", "--key", erasedSpelling)
@@ -36,6 +38,7 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	cluster.MustRun(harness.FormatEvents("filler", segmentRecordCount), "append", "nl")
 	recentHold, releasedHold := openHold(linkPrefix+"recent"), openHold(linkPrefix+"released")
 	appendEvent("customs_release", "urn:epc:id:sgtin:4012345.012345.released")
+	releasedDuringOutage := openHold("urn:epc:id:sgtin:4012345.012345.releasedLater")
 	cluster.Migrate()
 	cluster.MustRun("", "checkpoint", "nl")
 	cluster.MustRun("", "compact", "nl")
@@ -47,14 +50,18 @@ func TestHoldsResolveWhileTheStoreIsDown(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(store, store+".offline"))
 	cluster.MustStart(cluster.Nodes[0])
 
-	for _, hold := range []custody.Hold{recentHold, releasedHold, evictedHold} {
+	holdDuringOutage := openHold(linkPrefix + "later")
+	appendEvent("customs_release", linkPrefix+"releasedLater")
+	for _, hold := range []custody.Hold{recentHold, releasedHold, evictedHold, holdDuringOutage, releasedDuringOutage} {
 		_, isOpen, err := custody.ResolveHold(t.Context(), cluster.Client, map[entry.ShardName]client.Query{"nl": {}}, hold)
-		if expected := hold.Key != releasedHold.Key; err != nil || isOpen != expected {
+		if expected := !strings.Contains(hold.Key, "released"); err != nil || isOpen != expected {
 			t.Fatalf("ResolveHold of %s = %t, %v; expected %t", hold.Key, isOpen, err, expected)
 		}
 	}
 
-	testutil.Must(cluster.Client.FindUnlistedSpellings(t.Context(), "nl", []string{linkPrefix + "erased"}, client.Query{}))
+	if spellings, err := cluster.Client.FindUnlistedSpellings(t.Context(), "nl", []string{linkPrefix + "erased"}, client.Query{}); err != nil || len(spellings) != 0 {
+		t.Errorf("FindUnlistedSpellings = %q, %v; expected no spelling of an erased key", spellings, err)
+	}
 }
 
 func TestHoldFromBeforeAPortsOpeningResolvesWhileTheStoreIsDown(t *testing.T) {

@@ -62,6 +62,19 @@ func TestForgedReferenceOrAliasPutsNoShipmentOnHold(t *testing.T) {
 	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(forgedPosition), "--index", "1")
 }
 
+func TestForgedReferenceOfAnUnknownKeysHoldPutsNoShipmentOnHold(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+	cluster.MustRun(formatEvent(unrelatedLink, "gate_in"), "append", "nl/rtm")
+	appendForgedReference(t, cluster, cluster.AppendVerbatim(portShard, entry.NewEvent("customs_hold.vet", []byte("parcel"), nil)))
+	cluster.Migrate("--accept-unknown-holds")
+	var err error
+	if answer := cluster.MustRun("", "get", "nl/rtm", unrelatedLink).Stdout; strings.Contains(answer, `"name":"vet"`) {
+		err = fmt.Errorf("get shows another key's hold: %s", answer)
+	}
+	testutil.ExpectFailure(t, "get shows another key's hold", err)
+}
+
 // eraseHoldAndOpenView opens a hold on key, migrates a released cluster, and erases that event. The view has reached the tombstone's position.
 func eraseHoldAndOpenView(t *testing.T, cluster *harness.Cluster, key string) (*view.View, uint64) {
 	t.Helper()

@@ -136,6 +136,11 @@ func TestMigratedKeysMatchModel(t *testing.T) {
 
 			cluster.MustRun("", append([]string{"erase", "nl/rtm", "--remove-hold", "all"}, eraseArguments...)...)
 			new(spellingModel).requireAnswers(t, cluster, shipmentCount)
+			for serial := range shipmentCount {
+				if answer := cluster.MustRun("", "get", "nl/rtm", fmt.Sprint(linkPrefix, serial)); harness.DecodeLine[struct{ Found bool }](t, answer).Found {
+					t.Errorf("get finds shipment %d after the erasure of its key: %s", serial, answer)
+				}
+			}
 			if log := cluster.MustRun("", "read", "nl/rtm").Stdout; strings.Contains(log, "party") || strings.Contains(log, "012345") {
 				t.Errorf("the log has a payload or a spelling after the erasure of all keys: %s", log)
 			}
@@ -237,4 +242,74 @@ func TestConditionOfALaterPortWaitsForTheAliasesOfItsCountry(t *testing.T) {
 	if result := cluster.Run(release, "append", "nl/rtm"); !strings.Contains(result.Stdout, string(entry.CodeConditionFailed)) {
 		t.Errorf("expected a failed condition: %s", result)
 	}
+}
+
+func TestShardThatIsRestoredWithoutItsAliasesAnswersForNoSpelling(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1})
+	cluster.AppendVerbatim("nl", entry.NewEvent("customs_hold", []byte(spellingPrefixes[2]+"0"), nil))
+	cluster.AppendVerbatim("nl", entry.NewEvent("loaded", []byte(spellingPrefixes[2]+"1"), []byte(`{"driver":1}`)), entry.NewEvent("loaded", []byte(linkPrefix+"1"), nil))
+	earlierBackup, laterBackup := t.TempDir(), t.TempDir()
+	cluster.MustRun("", "backup", "nl/*", earlierBackup)
+	cluster.Migrate()
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun("", "backup", "nl/*", laterBackup)
+	cluster.Nodes[0].Stop()
+	testutil.RequireNoError(t, cluster.Nodes[0].Wipe())
+	// The registry keeps its record of the migration.
+	shards, backups := []string{"nl/_registry", "nl", "nl/rtm"}, []string{laterBackup, earlierBackup, laterBackup}
+	for index, shard := range shards {
+		cluster.MustRun("", "restore", shard, backups[index], "--config", cluster.Nodes[0].Command[3])
+	}
+	cluster.MustStart(cluster.Nodes...)
+	for _, shard := range shards {
+		harness.WaitUntil(t, shard+" resumes", func() bool { return cluster.RecoverWithLoss(shard).ExitCode == 0 })
+	}
+
+	const release = `{"key":"` + linkPrefix + `0","type":"customs_release","if_last_position":0}`
+	history, erasure := []string{"history", "nl", linkPrefix + "0"}, []string{"erase", "nl", "--key", linkPrefix + "1"}
+	cluster.MustRun(`{"key":"parcel","type":"loaded","if_last_position":0}`, "append", "nl/rtm")
+	for _, arguments := range [][]string{history, erasure, {"audit", "nl", "--key", linkPrefix + "0"}, {"append", "nl/rtm"}} {
+		harness.WaitUntil(t, arguments[0]+" names the migration", func() bool {
+			result := cluster.Run(release, append(arguments, "--timeout", "2s")...)
+			if result.ExitCode == 0 {
+				t.Fatalf("expected a refusal: %s", result)
+			}
+			return strings.Contains(result.Stdout+result.Stderr, "upgrade migrate nl")
+		})
+	}
+	cluster.MustRun("", "upgrade", "migrate", "nl")
+	if result := cluster.Run(release, "append", "nl/rtm"); !strings.Contains(result.Stdout, string(entry.CodeConditionFailed)) {
+		t.Errorf("expected a failed condition: %s", result)
+	}
+	if result := cluster.MustRun("", history...); !strings.Contains(result.Stdout, "customs_hold") {
+		t.Errorf("expected the hold: %s", result)
+	}
+	cluster.MustRun("", erasure...)
+	if log := cluster.MustRun("", "read", "nl").Stdout; strings.Contains(log, "driver") {
+		t.Errorf("the erasure has left the unlisted spelling: %s", log)
+	}
+}
+
+func TestErasedHoldThatAPortHasReleasedStaysReleasedThere(t *testing.T) {
+	t.Parallel()
+	const link = linkPrefix + "0"
+	cluster := harness.StartReleasedCluster(t, devcluster.Options{FeatureLevel: entry.FeatureLevelInitial, Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+	position := cluster.AppendVerbatim("nl", entry.NewEvent("customs_hold", []byte(spellingPrefixes[2]+"0"), nil))
+	cluster.MustRun("", "erase", "nl", "--position", fmt.Sprint(position))
+	cluster.MustRun("", "upgrade", "finalize", "nl")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(`{"key":"`+link+`","type":"customs_release"}`, "append", "nl/rtm")
+	checkReleased := func(shard string) error {
+		if answer := cluster.MustRun("", "get", shard, link).Stdout; !strings.Contains(answer, `"customs_hold":false`) {
+			return fmt.Errorf("get of %s shows the hold: %s", shard, answer)
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkReleased("nl/rtm"))
+	cluster.Migrate()
+	if checkReleased("nl") == nil {
+		t.Error("get of nl omits the hold, which only the port has released")
+	}
+	testutil.ExpectFailure(t, "get of nl/rtm shows the hold", checkReleased("nl/rtm"))
 }

@@ -73,6 +73,12 @@ func startAppendProcess(t *testing.T, executable string, cluster *harness.Cluste
 	p.command.Stdout, p.command.Stderr = p, &p.stderr
 	input := testutil.Must(p.command.StdinPipe())
 	testutil.RequireNoError(t, p.command.Start())
+	t.Cleanup(func() {
+		if t.Failed() {
+			_ = p.command.Wait() // The test's context has killed the process, so its output is complete afterwards.
+			t.Logf("%s has %d results of %d lines; stderr: %s\nend of stdout: %s", name, p.resultCount.Load(), p.lineCount.Load(), &p.stderr, p.stdout.Bytes()[max(p.stdout.Len()-1000, 0):])
+		}
+	})
 	go func() {
 		defer input.Close()
 		for wait.Sleep(ctx, 5*time.Millisecond) {

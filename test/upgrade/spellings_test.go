@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -15,13 +16,15 @@ func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 	const link, storedKey = "https://id.gs1.org/00/195212340000000010", "HTTPS://BRAND.EXAMPLE/00/195212340000000010"
 	previous := harness.BuildRelease(t, previousRelease)
 	cluster := startPreviousCluster(t, previous, previousRelease)
-	holdPosition := appendWithExecutable(t, previous, cluster, fmt.Sprintf(`{"key":%q,"type":"customs_hold"}`, storedKey))
+	appendWithExecutable(t, previous, cluster, fmt.Sprintf(`{"key":%q,"type":"customs_hold"}`, storedKey))
 	cluster.SetExecutable(harness.BuildRelease(t, harness.LatestRelease))
 	for _, node := range cluster.Nodes {
 		node.Stop()
 	}
 	cluster.MustStart(cluster.Nodes...)
 	cluster.Migrate()
+	aliasKey := spelling.GetAliasKey(testutil.Must(cluster.Client.GetShardID(t.Context(), "nl/rtm")), link)
+	aliasPosition := testutil.Must(cluster.Client.GetHistory(t.Context(), "nl/rtm", []byte(aliasKey)))[0].Position
 	for _, isRestarted := range []bool{false, true} {
 		if isRestarted {
 			for _, node := range cluster.Nodes {
@@ -33,8 +36,8 @@ func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 			result := cluster.Run(fmt.Sprintf(`{"key":%q,"type":"customs_release","if_last_position":0}`, key), "append", "nl/rtm").RequireExitCode(t, 3)
 			if harness.DecodeLine[struct {
 				LastPosition uint64 `json:"last_position"`
-			}](t, result).LastPosition <= holdPosition {
-				t.Errorf("expected the last_position of an alias after %d: %s", holdPosition, result)
+			}](t, result).LastPosition != aliasPosition {
+				t.Errorf("expected last_position %d: %s", aliasPosition, result)
 			}
 			if history := cluster.MustRun("", "history", "nl/rtm", key); strings.Count(history.Stdout, "customs_hold") != 1 {
 				t.Errorf("expected the hold: %s", history)
@@ -43,9 +46,9 @@ func TestKeysThatThePreviousReleaseStoredInCapitalsAreFound(t *testing.T) {
 	}
 }
 
-// appendWithExecutable appends one line to nl/rtm, and returns its position.
-func appendWithExecutable(t *testing.T, executable string, cluster *harness.Cluster, line string) uint64 {
+// appendWithExecutable appends one line to nl/rtm.
+func appendWithExecutable(t *testing.T, executable string, cluster *harness.Cluster, line string) {
 	command := exec.CommandContext(t.Context(), executable, "--json", "--config", cluster.ConfigPath, "--timeout", harness.Timeout.String(), "append", "nl/rtm")
 	command.Stdin = strings.NewReader(line)
-	return harness.DecodeLine[harness.ResultLine](t, harness.Result{Stdout: string(testutil.Must(command.Output()))}).Position
+	testutil.Must(command.Output())
 }

@@ -2969,9 +2969,11 @@ type FindPositionsRequest struct {
 	// 0 selects 1,000; the maximum is 65,536.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Releases up to 8709d7a4 set this in a search for unlisted spellings. A replica whose index lacks those answers unsupported_version.
-	IsUnlisted    bool `protobuf:"varint,90,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnlisted bool `protobuf:"varint,90,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
+	// Fail with the code "not_found" unless the shard has a migration marker up to to_position, and so all of its aliases.
+	RequiresAliases bool `protobuf:"varint,91,opt,name=requires_aliases,json=requiresAliases,proto3" json:"requires_aliases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FindPositionsRequest) Reset() {
@@ -3069,6 +3071,13 @@ func (x *FindPositionsRequest) GetLimit() uint32 {
 func (x *FindPositionsRequest) GetIsUnlisted() bool {
 	if x != nil {
 		return x.IsUnlisted
+	}
+	return false
+}
+
+func (x *FindPositionsRequest) GetRequiresAliases() bool {
+	if x != nil {
+		return x.RequiresAliases
 	}
 	return false
 }
@@ -3803,7 +3812,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x123\n" +
 	"\arecords\x18\x03 \x03(\v2\x19.chainlog.v1.ProvedRecordR\arecords\x12#\n" +
-	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"\x89\x02\n" +
+	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"\xb4\x02\n" +
 	"\x14FindPositionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\bkey_hash\x18\x02 \x01(\fH\x00R\akeyHash\x12\x14\n" +
@@ -3815,7 +3824,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"toPosition\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vis_unlisted\x18Z \x01(\bR\n" +
-	"isUnlistedB\n" +
+	"isUnlisted\x12)\n" +
+	"\x10requires_aliases\x18[ \x01(\bR\x0frequiresAliasesB\n" +
 	"\n" +
 	"\bselector\"\xb9\x01\n" +
 	"\x15FindPositionsResponse\x12\x1c\n" +

@@ -9,7 +9,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/lastevent"
-	"github.com/ridgeway-exchange/chainlog/internal/migrationmarker"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
@@ -44,13 +43,12 @@ func resolveCondition(ctx context.Context, logClient *client.Client, port entry.
 	if err != nil || len(shards) == 1 {
 		return lastPosition, err
 	}
-	// Before the migration, the country's shard has no aliases. A port that has had level 1 refuses such an entry itself, unless it is a migrated hold.
-	if state, err := logClient.GetCachedRegistry(ctx, port.GetCountry()); err != nil {
+	hadLevel1, err := logClient.MayHaveUnlistedSpellings(ctx, shards[1])
+	if err != nil {
 		return 0, err
-	} else if state.NeedsMigration() && state.MayHaveUnlistedSpellings(shards[1]) && !state.MayHaveUnlistedSpellings(port) && epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(string(key))) {
-		return 0, migrationmarker.NewError(shards[1])
 	}
-	countryPosition, err := lastevent.FindLastEvent(ctx, logClient, shards[1], client.Query{Key: key})
+	requiresAliases := hadLevel1 && epcis.HasUnlistedSpellings(epcis.NormalizeIdentifier(string(key)))
+	countryPosition, err := lastevent.FindLastEvent(ctx, logClient, shards[1], client.Query{Key: key, RequiresAliases: requiresAliases})
 	if err != nil || countryPosition == 0 {
 		return lastPosition, err
 	}

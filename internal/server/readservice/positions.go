@@ -10,10 +10,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/migrationmarker"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 func (h readHandler) FindPositions(ctx context.Context, request *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error) {
@@ -34,6 +36,10 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 		if err := shard.checkUnlistedPostings(list.Selector); err != nil {
 			return nil, shard.convertError(err)
 		}
+	}
+	if request.Msg.RequiresAliases && !shard.hasAllAliases(to) {
+		// The code must not be retriable, since no later marker changes the result for to_position.
+		return nil, entry.Errorf(entry.CodeNotFound, "shard %s has no migration marker up to position %d", shard.name, to)
 	}
 	limit := int(min(cmp.Or(request.Msg.Limit, defaultFindLimit), proof.MaxListPositions))
 	read := func() (byteCount int, err error) {
@@ -81,6 +87,20 @@ func (s *ServedShard) findPositions(selector proof.Selector, from, to uint64, li
 		return s.store.FindKeys(selector.KeyHashes, from, to, limit)
 	}
 	return s.store.FindKey(selector.KeyHash, from, to, limit)
+}
+
+// dataReplica is the Replica of a shard with events. The registry's has no verifier.
+type dataReplica interface {
+	UseVerifier(func(*verifier.Verifier))
+}
+
+// hasAllAliases reports whether the shard has a migration marker up to position, or is the registry.
+func (s *ServedShard) hasAllAliases(position uint64) bool {
+	hasMarker := true
+	if replica, hasVerifier := s.replica.(dataReplica); hasVerifier {
+		replica.UseVerifier(func(state *verifier.Verifier) { hasMarker = migrationmarker.HasMarker(state, position) })
+	}
+	return hasMarker
 }
 
 // checkUnlistedPostings refuses the search of an earlier release for unlisted spellings, if a shipment has an alias and
