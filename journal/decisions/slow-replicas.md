@@ -12,7 +12,7 @@ appends, where a dead one failed none. Its pongs and late results kept its write
 
 | Option | Result |
 |---|---|
-| Each Writer races a second copy whenever a receipt is late | Not built. A Writer cannot tell a slow replica from a slow shard, so one stall costs a handshake and a duplicate for every writer, which [once collapsed a shard](../bugs/clients/handshakes-prolonged-a-failover.md). It does nothing about a slow leader. |
+| Each Writer races a second copy whenever a receipt is late | Not built. A Writer cannot tell a slow replica from a slow shard, so one stall costs a handshake and a duplicate for every writer, which [once collapsed a shard](../bugs/handshakes-prolonged-a-failover.md). It does nothing about a slow leader. |
 | A replica compares its applied index with the commit index | Not built. Behind a slow link it does not know the commit index. |
 | A slow replica refuses entries | Not built. A writer that reaches only that replica would fail, so the verdict is advice. |
 | Peers measure the delay of pings and head signatures, and return their verdicts in pings | Chosen. It needs no new message, and earlier releases ignore the flags. |
