@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// ExpectFailure marks the test of a known issue in the README. err is the result of checking the
+// ExpectFailure marks the test of a known issue in docs/known-issues.md. err is the result of checking the
 // correct behavior. The test passes only if err contains expectedText, so it fails for any other
 // error, and once the issue is fixed.
 func ExpectFailure(t testing.TB, expectedText string, err error) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// bridgeHost is the address of every process that has no networkMachine of its own.
-	bridgeHost = "10.77.0.1"
+	bridgeHost = "10.200.0.1"
 	// linkMTU keeps a packet's cost near that on loopback.
 	linkMTU = 65000
 	// linkQueueLatency is the longest wait of a packet at a capped link. Later packets are dropped.
@@ -69,7 +69,7 @@ func runBatch(ctx context.Context, prefix []string, program string, commands ...
 
 // getMachineHost returns the address that the machine with the given index has, or will have.
 func getMachineHost(index int) string {
-	return netip.AddrFrom4([4]byte{10, 77, byte(1 + index/250), byte(1 + index%250)}).String()
+	return netip.AddrFrom4([4]byte{10, 200, byte(1 + index/250), byte(1 + index%250)}).String()
 }
 
 func (n *virtualNetwork) addMachine(ctx context.Context) (*networkMachine, error) {
