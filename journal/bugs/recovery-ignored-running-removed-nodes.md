@@ -26,7 +26,7 @@ A node with `access=read-only`, which feature level 1 requires, had also skipped
 **Fourth fix.** A removed node that was stopped or cut off, or had restarted since it learned of its removal, still counted as lost without a flag, and no other node has a trace of its receipts.
 A recovery with `--head` or `--accept-loss-after` now needs `--lost-node` for each silent removed node. `TestRecoverNamesARemovedNodeThatHasResumedItsShard` ends with that case.
 
-- That had been rejected, since it adds a flag to every restore of a country that has ever removed a node, and may teach operators to give it unread. A silent loss is worse.
+- That had been rejected, since it adds a flag to every restore of a country that has ever removed a node, and may teach operators to give it unread. A silent loss is worse. The guide's own restore needs the flag, which its test showed.
 - A country whose registry has never been recovered needs no flag, so the restore of one shard after `node replace` is unchanged. A first version lacked that exception.
 - The nodes that `restore --topology` has replaced need no flag: the root keys have given them up, after its own check of their majorities.
 - A status from an unlisted node would cover only the restarted one.
