@@ -35,6 +35,7 @@ func TestEraseCoversAKeyThatOnlyTheQuarantineHasAtFeatureLevel1(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(getQuarantinePath(cluster.Nodes[0])))
 	cluster.MustRun("", "upgrade", "migrate", "nl")
 	cluster.MustRun("", "status", "--wait")
+	cluster.Run("", "erase", "nl/rtm", "--key", "unknown").RequireExitCode(t, 3)
 }
 
 func TestEraseCoversAKeyThatOnlyAStoppedNodesQuarantineHasAtFeatureLevel1(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 func newMigrateCommand(app *application) *cobra.Command {
 	var keyOptions migration.KeyOptions
+	var adoptsHolders bool
 	command := &cobra.Command{
 		Use:   "migrate COUNTRY",
 		Short: "Convert a country of an earlier release for this release's nodes",
@@ -22,12 +23,12 @@ It reads each such shard whole, and records the spellings of keys that readers c
 whose key is erased and has no other event in the country, until you name that key.
 
 It replaces each flattened copy, which is a grant that an operator once copied from below a broker. Unless the holder
-has accepted an equal grant, the operator adopts the holder: revoking the broker then no longer ends that grant.
+has accepted an equal grant, the command stops and names that holder, or adopts it with --adopt-holders.
 A copy that a revocation has missed gets no replacement.`,
 		Example: "  chainlog upgrade migrate nl",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.newCountryRunner(func(ctx context.Context, countryOperator *operator.Operator, _ []string) error {
-			migrator := migration.Migrator{Operator: countryOperator, Keys: keyOptions, OnShard: func(result migration.ShardResult) { printMigratedShard(app, result) }}
+			migrator := migration.Migrator{Operator: countryOperator, Keys: keyOptions, AdoptsHolders: adoptsHolders, OnShard: func(result migration.ShardResult) { printMigratedShard(app, result) }}
 			err := migrator.Migrate(ctx)
 			if err == nil {
 				app.printText("%s is migrated.", countryOperator.Country)
@@ -37,6 +38,7 @@ A copy that a revocation has missed gets no replacement.`,
 	}
 	command.Flags().StringArrayVar(&keyOptions.ErasedKeys, "erased-key", nil, "a `KEY` that an open hold may be on, although all its events are erased; may be repeated")
 	command.Flags().BoolVar(&keyOptions.AcceptsUnknownHolds, "accept-unknown-holds", false, "continue although an open hold's erased key is unknown; 'get' omits that hold if its key was an unlisted spelling")
+	command.Flags().BoolVar(&adoptsHolders, "adopt-holders", false, "replace flattened copies by grants from your key, which outlast the revocation of their brokers")
 	return command
 }
 

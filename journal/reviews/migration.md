@@ -28,4 +28,18 @@ An independent model-run review. Its bugs are in [migration-of-keys.md](../bugs/
 | The other changes in `test/{commands,erasure,archive,conditions,upgrade}`, `client` and `custody` | As strict as before. Several expected failures became assertions. | None. |
 
 `TestLevel1CountryWithFlattenedCopiesMigratesUnderLoad` timed out in both runs with `-race` on three overloaded cores, and is unchanged. Its writers did not stall. Each awaits
-50 conditions of a port a second in turn, and a condition took 87 to 250 ms there, so the backlog outlasted the timeout. Without `-race` one took 18 ms, as in 8709d7a4.
+50 conditions of a port a second in turn, and a condition took 87 to 250 ms there, so the backlog outlasted the timeout. Without `-race` one took 18 ms, as in 8709d7a4. On idle cores it passed with `-race` in 21 s.
+
+## Adoption needs a flag
+
+By default, the command replaced a flattened copy by a grant that the broker's revocation no longer ends. That weakened authority without a decision by the operator.
+It now names such holders and changes no grant in that shard, unless it has `--adopt-holders` (`TestMigrationAdoptsNoHolderWithoutItsFlag`). The tests that expect an adoption give that flag.
+
+## Further tests and external checks
+
+| Check | Finding |
+|---|---|
+| `TestEraseCoversAKeyThatOnlyTheQuarantineHasAtFeatureLevel1` | It no longer required exit code 3 for an unknown key. That is restored. |
+| `TestStrangerCannotRestoreAnEarlierSubject` | It lost a step that only level 1 allowed. Its refusal is unchanged. |
+| The names of 39 deleted or renamed tests | Most concern the suspension of copies, former keys, or nodes that serve below level 4. Their bodies were not all compared with successors. |
+| External scripts for upgrades, flattened copies, a rehearsal at level 1 and forged hold references | Changed on purpose: they run `upgrade migrate`, and reach it from stopped nodes or through 8709d7a4. Those for upgrades therefore no longer restart one node at a time. A comparison of their text shows no assertion removed, but the rehearsal waits for leaders in place of `status --wait` until it has migrated. They were not run again for this review. |

@@ -76,7 +76,7 @@ func TestPortIsNotCreatedBeforeTheFinalBackfillOfItsCountrysShard(t *testing.T) 
 		return f.Run("", "recover", "nl/rtm", "--accept-loss-after", fmt.Sprint("nl/rtm=", lastPosition)).ExitCode == 0
 	})
 	f.MustRun("", arguments...)
-	f.MustRun("", "upgrade", "migrate", "nl")
+	f.MustRun("", "upgrade", "migrate", "nl", "--adopt-holders")
 	f.MustRun("", "status", "--wait")
 	for record, err := range f.Client.FindRecords(harness.NewContext(t), "nl/ams", client.Query{Kind: entry.KindBackfill}) {
 		t.Fatalf("the port has a backfill entry at position %d, or its search failed: %v", record.Position, err)

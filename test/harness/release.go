@@ -79,12 +79,12 @@ func (c *Cluster) SetExecutable(executable string) {
 	}
 }
 
-// Migrate runs `upgrade migrate` of this commit for each country, and then calls UpgradeProcesses. It returns the last command's result.
+// Migrate runs `upgrade migrate --adopt-holders` of this commit for each country, and then calls UpgradeProcesses. It returns the last command's result.
 func (c *Cluster) Migrate(flags ...string) (result Result) {
 	c.t.Helper()
 	c.SetExecutable(GetExecutable(c.t))
 	for _, country := range c.Client.ListCountries() {
-		result = c.MustRun("", append([]string{"upgrade", "migrate", country}, flags...)...)
+		result = c.MustRun("", append([]string{"upgrade", "migrate", country, "--adopt-holders"}, flags...)...)
 	}
 	c.UpgradeProcesses()
 	return result

@@ -139,3 +139,25 @@ func TestRevocationEndsAGrantThatWasRotatedAtLevel1(t *testing.T) {
 		t.Fatalf("expected a refusal that names the second thief's key: %s", result)
 	}
 }
+
+func TestMigrationAdoptsNoHolderWithoutItsFlag(t *testing.T) {
+	f := startFixture(t, 1)
+	f.flattenScanners("nl", "nl/rtm", "first")
+	f.appendEvent("first-scanner", "nl")
+	copiedGrant := f.appendEvent("first-scanner", "nl/rtm")
+	expectedGrants, release := f.MustRun("", "grants", "nl/rtm").Stdout, f.Executable
+	f.Executable = harness.GetExecutable(t)
+	if result := f.Run("", "upgrade", "migrate", "nl").RequireExitCode(t, 3); !strings.Contains(result.Stderr, `"first-scanner"`) || !strings.Contains(result.Stderr, "--adopt-holders") {
+		t.Fatalf("expected a refusal that names the holder and the flag: %s", result)
+	}
+	f.Executable = release
+	if grants := f.MustRun("", "grants", "nl/rtm").Stdout; grants != expectedGrants || f.appendEvent("first-scanner", "nl/rtm") != copiedGrant {
+		t.Fatalf("the grants after the refusal are %s, expected %s", grants, expectedGrants)
+	}
+	f.issueGrant("admin", "nl/rtm", "first-broker", "append,read,grant")
+	brokersGrant := f.issueGrant("first-broker", "nl/rtm", "first-scanner", "append,read")
+	f.Executable = harness.GetExecutable(t)
+	if ended := f.listEndedGrants(f.MustRun("", "upgrade", "migrate", "nl"), "nl/rtm")["first-scanner"]; ended.IsAdopted || ended.Replacement != brokersGrant {
+		t.Errorf("the ended grant is %+v, expected the replacement %d without an adoption", ended, brokersGrant)
+	}
+}

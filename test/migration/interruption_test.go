@@ -21,7 +21,7 @@ func TestMigrationNeedsEveryShardAndContinuesAfterAnOutage(t *testing.T) {
 		t.Fatalf("expected a refusal that names the missing grant: %s", result)
 	}
 	spare.Stop()
-	if result := f.Run("", "upgrade", "migrate", "nl", "--timeout", "3s"); result.ExitCode == 0 {
+	if result := f.Run("", "upgrade", "migrate", "nl", "--adopt-holders", "--timeout", "3s"); result.ExitCode == 0 {
 		t.Fatalf("the migration succeeded without nl/rtm: %s", result)
 	}
 	if !testutil.Must(f.Client.GetRegistry(harness.NewContext(t), "nl")).NeedsMigration() {

@@ -120,7 +120,7 @@ func TestStoppedDataWithARevokedCopyServesOnlyAfterItsMigration(t *testing.T) {
 	stopViews(cluster)
 	cluster.UpgradeStoppedCountry()
 	requireOnlyOperatorsServed(t, cluster)
-	cluster.MustRun("", "upgrade", "migrate", "nl")
+	cluster.MustRun("", "upgrade", "migrate", "nl", "--adopt-holders")
 	requireOnlyKeptScannerAppends(t, cluster)
 	cluster.MustRun("", "status", "--wait")
 	cluster.MustRun("", "audit", "nl/*")
@@ -132,7 +132,7 @@ func TestBackupWithARevokedCopyServesOnlyAfterAnotherMigration(t *testing.T) {
 	stopViews(cluster)
 	cluster.MustRun("", "backup", "nl/*", earlierBackup)
 	cluster.UpgradeStoppedCountry()
-	cluster.MustRun("", "upgrade", "migrate", "nl")
+	cluster.MustRun("", "upgrade", "migrate", "nl", "--adopt-holders")
 	cluster.MustRun("", "backup", "nl/*", laterBackup)
 
 	// The first restore loses only the marker of nl/ams, and the second every trace of the migration.
@@ -153,7 +153,7 @@ func TestBackupWithARevokedCopyServesOnlyAfterAnotherMigration(t *testing.T) {
 			harness.WaitUntil(t, shard+" resumes", func() bool { return cluster.RecoverWithLoss(shard).ExitCode == 0 })
 		}
 		requireOnlyOperatorsServed(t, cluster)
-		cluster.MustRun("", "upgrade", "migrate", "nl")
+		cluster.MustRun("", "upgrade", "migrate", "nl", "--adopt-holders")
 		requireOnlyKeptScannerAppends(t, cluster)
 	}
 }

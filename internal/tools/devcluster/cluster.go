@@ -181,7 +181,7 @@ func (c *Cluster) migrateCountries(ctx context.Context) error {
 	for _, country := range c.Client.ListCountries() {
 		state, err := c.Client.GetRegistry(ctx, country)
 		if err == nil && state.NeedsMigration() {
-			err = migration.Migrator{Operator: &operator.Operator{Client: c.Client, Country: country}, OnShard: func(migration.ShardResult) {}}.Migrate(ctx)
+			err = migration.Migrator{Operator: &operator.Operator{Client: c.Client, Country: country}, AdoptsHolders: true, OnShard: func(migration.ShardResult) {}}.Migrate(ctx)
 		}
 		if err != nil {
 			return fmt.Errorf("migrate country %s: %w", country, err)

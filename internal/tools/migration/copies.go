@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -25,7 +26,7 @@ type copyReplacer struct {
 }
 
 // replaceCopies returns once shard has no live flattened copy. It lists in result the grants that have ended, also after a failure.
-func replaceCopies(ctx context.Context, logClient *client.Client, registryState *registry.State, shard entry.ShardName, result *ShardResult) error {
+func replaceCopies(ctx context.Context, logClient *client.Client, registryState *registry.State, shard entry.ShardName, adoptsHolders bool, result *ShardResult) error {
 	definition, _ := registryState.GetShard(shard)
 	replacer := copyReplacer{logClient, registryState, shard, newCopyPlanner(logClient.GetSigner(), definition.ID)}
 	originals := map[uint64]EndedGrant{}
@@ -46,6 +47,8 @@ func replaceCopies(ctx context.Context, logClient *client.Client, registryState 
 			}
 		}
 		switch {
+		case len(step.adoptions) > 0 && !adoptsHolders:
+			return newAdoptionError(step.adoptions)
 		case len(step.entries)+len(step.signed) == 0 && len(step.foreignCopies) > 0:
 			return entry.Errorf(entry.CodeUnsafeChange, "grants %v (%d in all) are flattened copies that another operator has issued; run the command with that operator's key, or end them with 'chainlog revoke --grant'",
 				step.foreignCopies[:min(len(step.foreignCopies), maxListedGrants)], len(step.foreignCopies))
@@ -61,6 +64,15 @@ func replaceCopies(ctx context.Context, logClient *client.Client, registryState 
 
 // maxListedGrants bounds the positions in an error message.
 const maxListedGrants = 20
+
+func newAdoptionError(adoptions []EndedGrant) error {
+	var holders []string
+	for _, adoption := range adoptions[:min(len(adoptions), maxListedGrants)] {
+		holders = append(holders, fmt.Sprintf("%q with key %s (grant %d)", adoption.Subject, adoption.PublicKey, adoption.Position))
+	}
+	return entry.Errorf(entry.CodeUnsafeChange, "%d flattened copies have no equal grant that replaces them: %s. While the nodes have release 8709d7a4, have each broker grant its holders in this shard. "+
+		"Or end a copy with 'chainlog revoke --grant', or give --adopt-holders: revoking a broker then no longer ends those holders' grants", len(adoptions), strings.Join(holders, ", "))
+}
 
 func clearEndedReplacement(state *verifier.Verifier, ended EndedGrant) EndedGrant {
 	if _, isLive := state.FindLiveGrant(ended.Replacement); !isLive {

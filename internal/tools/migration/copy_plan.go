@@ -60,6 +60,8 @@ type copyStep struct {
 	signed  [][]byte
 	// originals are all those of the operator, as if the step were the last.
 	originals []EndedGrant
+	// adoptions are the flattened copies that lack a replacement and need one from the operator, whichever step this is.
+	adoptions []EndedGrant
 	// foreignCopies are the positions of the live flattened copies that another operator has issued.
 	foreignCopies []uint64
 }
@@ -174,7 +176,7 @@ func (p *copyPlanner) planStep(facts copyFacts) copyStep {
 			switch issued, parent := p.buildReplacement(facts, current), current.parent; {
 			case issued == nil:
 			case parent == nil:
-				grants = append(grants, entry.Entry{Kind: entry.KindGrant, NewGrant: issued})
+				grants, step.adoptions = append(grants, entry.Entry{Kind: entry.KindGrant, NewGrant: issued}), append(step.adoptions, ended)
 			case parent.replacement == nil: // An earlier entry of this step issues it.
 			case len(parent.replacement.Rotations) == 0:
 				childCounts[parent.position]++

@@ -30,6 +30,9 @@ import (
 type Migrator struct {
 	Operator *operator.Operator
 	Keys     KeyOptions
+	// AdoptsHolders allows replacements of flattened copies that outlast the revocation of their brokers.
+	// Without it, a shard that needs one fails before its grants change.
+	AdoptsHolders bool
 	// OnShard is called for each shard in which the run has appended the marker or a hold, or has ended a grant.
 	OnShard func(ShardResult)
 }
@@ -122,7 +125,7 @@ func (m Migrator) migrateShard(ctx context.Context, registryState *registry.Stat
 			return err
 		}
 	}
-	if err := replaceCopies(ctx, logClient, registryState, shard, result); err != nil {
+	if err := replaceCopies(ctx, logClient, registryState, shard, m.AdoptsHolders, result); err != nil {
 		return err
 	}
 	marker := logClient.SubmitNew(ctx, shard, migrationmarker.BuildEntry(state.GetShardID(), logClient.GetSigner()))[0]
