@@ -37,6 +37,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Custody rules that do not depend on delivery](decisions/custody-rules.md)
 - [Deferred inherited entries](decisions/deferred-inherited-entries.md)
 - [Delegation](decisions/delegation.md)
+- [One pass over an EPCIS payload](decisions/epcis-parser.md)
 - [EPCIS XML](decisions/epcis-xml.md)
 - [What `erase` reports before it erases](decisions/erase-targets.md)
 - [Erasure beside live traffic](decisions/erasure-latency.md)
@@ -126,6 +127,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [What feature level 2 costs the append path](measurements/cost-of-recorded-facts.md)
 - [Cost of the bug fixes](measurements/cost-of-the-bug-fixes.md)
 - [What the fixes of recovery, moves, storage and authority cost](measurements/cost-of-the-fixes.md)
+- [The default workload at 82900345](measurements/default-workload-at-82900345.md)
 - [The disk at the maximum rate](measurements/disk.md)
 - [Where the time goes at the full load (8709d7a4)](measurements/full-load-of-8709d7a4.md)
 - [What grows on a node](measurements/growth-on-a-node.md)
@@ -153,7 +155,9 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Design review](reviews/design-review.md)
 - [Review of recovery epochs and store ownership](reviews/epochs.md)
 - [Every copy of content, and every unchecked file](reviews/erasure-coverage.md)
+- [The external reproductions after level 5 and the migration](reviews/external-checks.md)
 - [Tests that failed only on a busy machine](reviews/flaky-tests.md)
+- [Review of feature level 5 and the permission `hold`](reviews/hold-permission.md)
 - [Review of the condition on tombstones](reviews/holds.md)
 - [Inputs, feeds and hosts](reviews/inputs-feeds-and-hosts.md)
 - [Review of the reviewers' fixes](reviews/last-fixes.md)

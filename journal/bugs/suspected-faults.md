@@ -4,6 +4,9 @@ Models found these by reading the code, unless a row says otherwise. None has be
 
 | Area | Suspicion |
 |---|---|
+| Conditions | Seen once, on overloaded cores with the seed 50731: in `TestPromisesHoldWithFiveReplicasAndGateways`, a conditional writer saved nothing for two minutes. A backlog probably made each condition stale. Two later runs passed, which explains nothing. |
+| Conditions | Seen twice, with the race detector on three overloaded cores: `TestLevel1CountryWithFlattenedCopiesMigratesUnderLoad` timed out behind a backlog of a port's conditions. |
+| Slow replicas | Seen once: a follower that was stopped for 85% of the time was left out, but `status` had no `slow_replica`. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |
 | Imports | Thousands of failed conditions may still widen the window of `append` beyond what a slow link carries. |
 | Object store | Seen once: MinIO kept erased content in its own temporary directory after `compact`. |
