@@ -21,6 +21,7 @@ func NewDefinition() view.Definition {
 		Version:           Version,
 		Reduce:            reduceEvent,
 		ReduceErased:      true,
+		ReduceLinks:       true,
 		GetRetention:      rules.GetRetention,
 		MinRetention:      EndedRetention,
 		IsPinned:          rules.HasLateFinalEvent,

@@ -37,9 +37,10 @@ func (g *Grant) AllowsType(eventType string) bool {
 }
 
 // CheckTypePrefixes returns CodeGrantTooWide if the grant's type prefixes would restrict nothing, or if it could erase
-// other types. Clients and nodes refuse such a new grant; it is no part of a verdict.
+// other types, unless it appends only the links of its erasures. Clients and nodes refuse such a new grant; it is no part of a verdict.
 func (g *Grant) CheckTypePrefixes() *Error {
-	if len(g.TypePrefixes) > 0 && (!g.Permissions.Contains(PermissionAppend) || g.Permissions.Contains(PermissionErase)) {
+	isForLinks := len(g.TypePrefixes) == 1 && g.TypePrefixes[0] == LinkType
+	if len(g.TypePrefixes) > 0 && (!g.Permissions.Contains(PermissionAppend) || g.Permissions.Contains(PermissionErase) && !isForLinks) {
 		return Errorf(CodeGrantTooWide, "types %q restrict only append, so %s would apply to every type; issue that in a grant without types", g.TypePrefixes, g.Permissions&^PermissionAppend)
 	}
 	return nil

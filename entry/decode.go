@@ -100,7 +100,7 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 	case KindRotate:
 		e.Rotate = readRotate(&reader)
 	case KindTombstone:
-		e.Tombstone = &Tombstone{Targets: codec.ReadList(&reader, MaxTargets, readTarget)}
+		e.Tombstone = readTombstone(&reader)
 	case KindAttest:
 		e.Attest = readAttest(&reader)
 	case KindEpoch:

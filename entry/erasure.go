@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -10,8 +11,21 @@ import (
 // Tombstone authorizes the erasure of earlier events. A target that matches nothing has no effect.
 type Tombstone struct {
 	Targets []Target `json:"targets"`
+	// HasLinks is the signer's statement that each event which this tombstone is the first to cover has an earlier
+	// event of LinkType under the same grant, or stated nothing about custody. It needs FeatureLevelCustodyControls.
+	HasLinks bool `json:"has_links,omitempty"`
 	// Condition, if not nil, is sent beside the entry. It is neither encoded, signed nor stored.
 	Condition *ErasureCondition `json:"-"`
+}
+
+// LinkType is the type of an event that keeps what another event stated about custody, once a tombstone with HasLinks has erased that event.
+const LinkType = "chainlog.link"
+
+// Erasure describes the tombstone that is the first to cover an event. The zero value stands for none.
+type Erasure struct {
+	// Position and Grant are those of the tombstone's entry.
+	Position, Grant uint64
+	HasLinks        bool
 }
 
 // MaxWatchedKeys limits ErasureCondition.WatchedKeyHashes.
@@ -45,12 +59,38 @@ func (e *Entry) VisitConditionHashes(yield func(KeyHash) bool) {
 	}
 }
 
-// Target selects the events with KeyHash: all earlier ones if Position is 0, or else only the one
-// at (Position, Index).
+// Target selects events with KeyHash that precede its tombstone: all if Position is 0, those at or
+// before Position if Index is BoundedIndex, and otherwise only the one at (Position, Index).
 type Target struct {
 	KeyHash  KeyHash `json:"key_hash"`
 	Position uint64  `json:"position,omitempty"`
 	Index    int     `json:"index,omitempty"`
+}
+
+// BoundedIndex is the Index of a bounded Target, which needs FeatureLevelCustodyControls.
+// The bounded targets of one tombstone have one Position.
+const BoundedIndex = 65535
+
+// IsBounded reports whether the target covers the key's events up to Position.
+func (t Target) IsBounded() bool { return t.Index == BoundedIndex }
+
+// GetLastPosition returns the last position that the target can cover in a tombstone at tombstonePosition.
+func (t Target) GetLastPosition(tombstonePosition uint64) uint64 {
+	return min(cmp.Or(t.Position, tombstonePosition), tombstonePosition-1)
+}
+
+// ErasesKey reports whether target, one of t.Targets, erases its key as a whole, so that a view also drops the holds and
+// other permanent fields of the covered events. A bounded target with links instead stands for many single targets.
+func (t *Tombstone) ErasesKey(target Target) bool {
+	return target.Position == 0 || target.IsBounded() && !t.HasLinks
+}
+
+// GetBound returns the Position of the tombstone's bounded targets, or 0 if it has none.
+func (t *Tombstone) GetBound() uint64 {
+	if index := slices.IndexFunc(t.Targets, Target.IsBounded); index >= 0 {
+		return t.Targets[index].Position
+	}
+	return 0
 }
 
 // NewTombstones returns the entries that erase targets. Each but the last has MaxTargets of them.
@@ -65,7 +105,7 @@ func NewTombstones(targets []Target) (entries []Entry) {
 // keyHash at (eventPosition, index).
 func (t Target) Covers(tombstonePosition, eventPosition uint64, index int, keyHash KeyHash) bool {
 	return t.KeyHash == keyHash && eventPosition < tombstonePosition &&
-		(t.Position == 0 || (t.Position == eventPosition && t.Index == index))
+		(t.Position == 0 || t.Position == eventPosition && t.Index == index || t.IsBounded() && eventPosition <= t.Position)
 }
 
 // Covers reports whether any target covers the event.
@@ -79,10 +119,21 @@ func (t *Tombstone) Covers(tombstonePosition, eventPosition uint64, index int, k
 }
 
 func (t *Tombstone) appendEncoding(buffer []byte) []byte {
+	if t.HasLinks {
+		buffer = append(buffer, 0)
+	}
 	return codec.AppendList(buffer, t.Targets, func(buffer []byte, target Target) []byte {
 		buffer = binary.AppendUvarint(append(buffer, target.KeyHash[:]...), target.Position)
 		return binary.BigEndian.AppendUint16(buffer, uint16(target.Index))
 	})
+}
+
+// readTombstone takes an empty list for the mark of HasLinks.
+func readTombstone(reader *codec.Reader) *Tombstone {
+	if targets := codec.ReadList(reader, MaxTargets, readTarget); len(targets) != 0 {
+		return &Tombstone{Targets: targets}
+	}
+	return &Tombstone{Targets: codec.ReadList(reader, MaxTargets, readTarget), HasLinks: true}
 }
 
 func readTarget(reader *codec.Reader) (target Target) {
@@ -93,8 +144,13 @@ func readTarget(reader *codec.Reader) (target Target) {
 }
 
 func (t *Tombstone) validate() error {
+	bound := t.GetBound()
 	for i, target := range t.Targets {
-		if target.Index < 0 || target.Index >= MaxEvents || (target.Position == 0 && target.Index != 0) {
+		if target.IsBounded() && target.Position != 0 {
+			if target.Position != bound {
+				return newMalformedError("target %d is bounded at position %d, and an earlier one at %d: expected one bound", i, target.Position, bound)
+			}
+		} else if target.Index < 0 || target.Index >= MaxEvents || (target.Position == 0 && target.Index != 0) {
 			return newMalformedError("target %d has index %d at position %d: expected 0 to %d, and 0 without a position",
 				i, target.Index, target.Position, MaxEvents-1)
 		}
@@ -160,7 +216,7 @@ type EventAddress struct {
 func (t *Tombstone) GroupEventTargets() map[EventAddress][]KeyHash {
 	groups := map[EventAddress][]KeyHash{}
 	for _, target := range t.Targets {
-		if address := (EventAddress{target.Position, target.Index}); target.Position != 0 && !slices.Contains(groups[address], target.KeyHash) {
+		if address := (EventAddress{target.Position, target.Index}); target.Position != 0 && !target.IsBounded() && !slices.Contains(groups[address], target.KeyHash) {
 			groups[address] = append(groups[address], target.KeyHash)
 		}
 	}

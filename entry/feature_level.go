@@ -14,7 +14,7 @@ const (
 	FeatureLevelPrunedCreator
 	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
 	FeatureLevelProvedFacts
-	// FeatureLevelCustodyControls adds the hold rule and PermissionHold.
+	// FeatureLevelCustodyControls adds the hold rule, PermissionHold, bounded targets and tombstones with links.
 	FeatureLevelCustodyControls
 
 	// LatestFeatureLevel is the highest level that this program supports.
@@ -43,7 +43,7 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 
 // GetFeatureLevel returns the lowest level at which nodes admit the entry.
 func (e *Entry) GetFeatureLevel() FeatureLevel {
-	if e.usesHoldRule() {
+	if e.usesHoldRule() || e.Tombstone != nil && (e.Tombstone.HasLinks || e.Tombstone.GetBound() != 0) {
 		return FeatureLevelCustodyControls
 	}
 	if e.Kind == KindInherit && e.Inherit.Record != nil && e.Inherit.Record.HasPrunedCreator() || e.IsUnsequencedSplit() {

@@ -30,6 +30,8 @@ type Definition struct {
 	// ReduceErased passes erased events to Reduce too, with Event.IsErased set. What Reduce
 	// derives from their permanent fields then survives the erasure of single events.
 	ReduceErased bool
+	// ReduceLinks passes the events of entry.LinkType to Reduce. Without it, they change no row. See Event.FindErasure.
+	ReduceLinks bool
 	// Expiry maps an event type to the time, by the log's clock, for which a row
 	// is kept while an event of that type is its latest. The first checkpoint after
 	// that time removes the row. Rows with any other latest type are kept.
@@ -91,6 +93,9 @@ type Event struct {
 	// LacksHoldPermission reports that Type is release or released, that the shard has the hold rule, and that the grant
 	// lacks entry.PermissionHold. Such an event lifts no customs hold.
 	LacksHoldPermission bool
+	// FindErasure returns the first tombstone, up to the state's position, that covers the event of this key at an address. The result is
+	// zero if there is none, or if the key was erased as a whole after that address. It is nil if no tombstone with links covers any.
+	FindErasure func(position uint64, index int) entry.Erasure
 }
 
 // Index is a secondary index or an aggregate over one shard's rows. It is rebuilt
