@@ -1,5 +1,5 @@
 // Package custody is the view that answers who holds a shipment, which customs holds are open on
-// it, and what a party holds. It accepts events of any type, with any payload. docs/custody.md
+// it, and what a party holds. It accepts events of any type, with any payload. docs/reference/custody.md
 // has the rules.
 package custody
 

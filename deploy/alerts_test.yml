@@ -15,7 +15,7 @@ tests:
           - exp_labels: {severity: critical, shard: nl/rtm}
             exp_annotations:
               summary: Shard nl/rtm has no leader and refuses appends.
-              runbook: docs/operations.md#a-shard-refuses-appends
+              runbook: docs/reference/recovery.md#a-shard-refuses-appends
   - name: one backfill is a warning, and a second is critical
     interval: 1m
     input_series:
@@ -29,7 +29,7 @@ tests:
           - exp_labels: {severity: warning, instance: a, shard: nl/rtm}
             exp_annotations:
               summary: a lacks nl/rtm below position 4250009; replace no other disk.
-              runbook: docs/operations.md#a-range-has-too-few-copies
+              runbook: docs/guides/troubleshoot.md#a-range-has-too-few-copies
       - {eval_time: 2m, alertname: ChainlogHistoryLacksAMajority, exp_alerts: []}
       - eval_time: 3m
         alertname: ChainlogHistoryLacksAMajority
@@ -37,7 +37,7 @@ tests:
           - exp_labels: {severity: critical, shard: nl/rtm}
             exp_annotations:
               summary: At most half of the running replicas of nl/rtm hold its whole history.
-              runbook: docs/operations.md#a-range-has-too-few-copies
+              runbook: docs/guides/troubleshoot.md#a-range-has-too-few-copies
   - name: only the view that has stopped is stale
     interval: 1m
     input_series:
@@ -51,7 +51,7 @@ tests:
           - exp_labels: {severity: warning, instance: stopped, shard: nl/rtm}
             exp_annotations:
               summary: View stopped is more than 2 minutes behind nl/rtm.
-              runbook: docs/operations.md#a-view-is-behind
+              runbook: docs/guides/troubleshoot.md#a-view-is-behind
   - name: a backlog is late only if compaction makes no progress
     interval: 1m
     input_series:
@@ -67,7 +67,7 @@ tests:
           - exp_labels: {severity: critical, instance: stuck, shard: nl/rtm}
             exp_annotations:
               summary: stuck has held erased content of nl/rtm for over an hour.
-              runbook: docs/operations.md#erasure-is-late
+              runbook: docs/guides/troubleshoot.md#erasure-is-late
   - name: a witness conflict alerts at once, and not again as a general problem
     interval: 1m
     input_series:
@@ -80,7 +80,7 @@ tests:
           - exp_labels: {severity: critical, instance: a, code: witness_conflict}
             exp_annotations:
               summary: A witness holds a head that a shard on a does not extend.
-              runbook: docs/witnesses.md#how-cosignatures-are-collected
+              runbook: docs/reference/witnesses.md#how-cosignatures-are-collected
       - {eval_time: 15m, alertname: ChainlogProblem, exp_alerts: []}
   - name: a witness alerts only after an hour without a cosignature for any replica
     interval: 1m
@@ -97,7 +97,7 @@ tests:
           - exp_labels: {severity: warning, shard: nl/rtm, witness: silent}
             exp_annotations:
               summary: silent has not cosigned nl/rtm for an hour.
-              runbook: docs/witnesses.md#how-cosignatures-are-collected
+              runbook: docs/reference/witnesses.md#how-cosignatures-are-collected
   - name: a shard has no leader when the series of all its replicas end
     interval: 30s
     input_series:
@@ -109,7 +109,7 @@ tests:
           - exp_labels: {severity: critical, shard: nl/rtm}
             exp_annotations:
               summary: Shard nl/rtm has no leader and refuses appends.
-              runbook: docs/operations.md#a-shard-refuses-appends
+              runbook: docs/reference/recovery.md#a-shard-refuses-appends
   - name: erasure is late one hour after the last compaction
     interval: 1m
     input_series:
@@ -123,7 +123,7 @@ tests:
           - exp_labels: {severity: critical, instance: a, shard: nl/rtm}
             exp_annotations:
               summary: a has held erased content of nl/rtm for over an hour.
-              runbook: docs/operations.md#erasure-is-late
+              runbook: docs/guides/troubleshoot.md#erasure-is-late
   - name: a view that stopped before its first scrape alerts, and so does only the disk that fills up
     interval: 1m
     input_series:
@@ -137,14 +137,14 @@ tests:
           - exp_labels: {severity: critical, instance: v}
             exp_annotations:
               summary: v has stopped after a fork or another integrity failure.
-              runbook: docs/operations.md#a-view-raises-an-alarm
+              runbook: docs/guides/troubleshoot.md#a-view-raises-an-alarm
       - eval_time: 40m
         alertname: ChainlogDiskFillsUp
         exp_alerts:
           - exp_labels: {severity: warning, instance: fast}
             exp_annotations:
               summary: The disk of fast will be full within 3 days.
-              runbook: docs/operations.md#a-disk-is-full
+              runbook: docs/guides/troubleshoot.md#a-disk-is-full
   - name: the archive is behind by its leader's age
     interval: 1m
     input_series:
@@ -159,4 +159,4 @@ tests:
           - exp_labels: {severity: critical, shard: nl/rtm}
             exp_annotations:
               summary: The loss of all disks would lose the last 30s of nl/rtm.
-              runbook: docs/object-store.md#the-store-as-a-backup
+              runbook: docs/reference/object-store.md#the-store-as-a-backup

@@ -1,5 +1,5 @@
 // Package entry defines the signed entries of a shard: their canonical encoding, hashes and
-// signatures, and the error codes of the whole system. It performs no I/O. docs/format.md is the
+// signatures, and the error codes of the whole system. It performs no I/O. docs/reference/format.md is the
 // specification.
 package entry
 

@@ -4,7 +4,7 @@
 // [View], which restores an attested snapshot if there is one, follows the log,
 // and answers [View.Get] and [View.ReadAt] at a minimum position. At any position
 // that it serves, a view holds exactly the state that the log up to there
-// defines, however it started. docs/views.md is the guide.
+// defines, however it started. docs/guides/write-a-view.md is the guide.
 package view
 
 import (

@@ -1,4 +1,4 @@
-// Command parcels is the example of docs/views.md: a custom view, its attester and a read.
+// Command parcels is the example of docs/guides/write-a-view.md: a custom view, its attester and a read.
 package main
 
 import (

@@ -1,3 +1,3 @@
 // Package fanout has the simulation of its subpackages, which carry a shard's pages from the replicas to
-// every consumer. docs/fanout.md describes the design.
+// every consumer. docs/reference/fanout.md describes the design.
 package fanout

@@ -54,7 +54,7 @@ type modelGrant struct {
 	firstStep, lastStep int
 }
 
-// acceptanceModel is the rule of docs/client.md for one key that has signed. It knows neither positions nor checkpoints.
+// acceptanceModel is the rule of docs/reference/client.md for one key that has signed. It knows neither positions nor checkpoints.
 type acceptanceModel struct {
 	grants []*modelGrant
 	// used is in the order of the first entries.

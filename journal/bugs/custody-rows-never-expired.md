@@ -6,7 +6,7 @@
 
 **Cause.** Only that type set an expiry.
 
-**Fix.** A row without an open hold [expires after 1 to 30 days](../../docs/custody.md#retention). Answers are
+**Fix.** A row without an open hold [expires after 1 to 30 days](../../docs/reference/custody.md#retention). Answers are
 [completed from the history](../decisions/expired-rows.md).
 
 **Test.** `custody.TestRowExpiresAfterRetentionUnlessHoldIsOpen`, `test/commands.TestRecreatedRowsKeepTheirContainersHoldsAndHolders`.

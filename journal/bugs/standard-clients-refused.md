@@ -6,7 +6,7 @@
 
 **Cause.** A view's certificate named no host, BoringSSL offers no Ed25519 for the handshake, and a response could exceed 4 MiB.
 
-**Fix.** A server presents such a client [a certificate for the host that it dialed](../../docs/api.md#standard-tls-clients), with a P-256 key if needed.
+**Fix.** A server presents such a client [a certificate for the host that it dialed](../../docs/reference/api.md#standard-tls-clients), with a P-256 key if needed.
 Lists of records end below 4 MiB.
 
 **Test.** `test/commands.TestStandardClientsConnectWithTheirDefaultChecks`.

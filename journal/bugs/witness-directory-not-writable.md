@@ -6,7 +6,7 @@
 
 **Cause.** That directory was outside the unit's `ReadWritePaths`.
 
-**Fix.** The documents use `/var/lib/chainlog/witness`, and [cover containers](../../docs/operations.md#run-in-a-container).
+**Fix.** The documents use `/var/lib/chainlog/witness`, and [cover containers](../../docs/guides/deploy.md#run-in-a-container).
 
 **Test.** `test/commands.TestSystemdUnitMayWriteTheDocumentedWitnessDirectory`.
 

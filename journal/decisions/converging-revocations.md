@@ -8,7 +8,7 @@ And once a checkpoint had pruned the grant, nothing remembered the key, so a bro
 ## Decision
 
 One `revoke_key` entry is valid in every shard of the country. Each node pools those of its replicas, polls every other node's pool, and submits what a replica
-lacks. [Formats](../../docs/format.md#revoked-keys) has the verdicts. A shard that lacks nothing pays two atomic loads and one pass over the kinds of each batch.
+lacks. [Formats](../../docs/reference/format.md#revoked-keys) has the verdicts. A shard that lacks nothing pays two atomic loads and one pass over the kinds of each batch.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -24,7 +24,7 @@ The replica that admits an entry puts the missing revocations before it, and the
 ## Grants from before the upgrade
 
 The state lacked earlier rotations and the originals of flattened copies, so a forwarded revocation missed both. Each leader now derives them from the history and appends
-[`backfill`](../../docs/format.md#backfill) entries. `status` reports `backfill_pending` until then, and `upgrade finalize` waits.
+[`backfill`](../../docs/reference/format.md#backfill) entries. `status` reports `backfill_pending` until then, and `upgrade finalize` waits.
 
 | Question | Chosen | Rejected |
 |---|---|---|

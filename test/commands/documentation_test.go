@@ -120,7 +120,12 @@ func replacePorts(t *testing.T, document string) string {
 func TestOperationsGuideRunsUnderLoadWithNoFailedAppend(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	setup, rest, _ := strings.Cut(replacePorts(t, readProjectFile(t, "docs/operations.md")), "\n## Check the country\n")
+	var guides strings.Builder
+	for _, name := range []string{"create-a-country", "open-a-port", "upgrade", "manage-nodes", "manage-keys", "certificates-and-networks", "back-up-and-restore"} {
+		// A guide's title separates sections too.
+		guides.WriteString("#" + readProjectFile(t, "docs/guides/"+name+".md"))
+	}
+	setup, rest, _ := strings.Cut(replacePorts(t, guides.String()), "\n## Check the country\n")
 	changes, restoration, _ := strings.Cut(rest, "\n## Back up\n")
 	shell := startDocumentShell(t, directory)
 	shell.runExamples(setup)
@@ -196,6 +201,10 @@ func TestReadmeCommandsRun(t *testing.T) {
 			t.Errorf("the output does not match %q:\n%s", pattern, output)
 		}
 	}
+	requireTools(t, "jq")
+	if output := startDocumentShell(t, directory).runExamples(readProjectFile(t, "docs/guides/append-and-read.md")); !strings.Contains(output, "Maersk") {
+		t.Errorf("the output of the first guide does not name the holder:\n%s", output)
+	}
 }
 
 func TestAPIExamplesRun(t *testing.T) {
@@ -204,7 +213,7 @@ func TestAPIExamplesRun(t *testing.T) {
 	directory := t.TempDir()
 	startDev(t, harness.GetExecutable(t), directory)
 	shell := startDocumentShell(t, directory)
-	connectExamples, grpcExamples, _ := strings.Cut(readProjectFile(t, "docs/api.md"), "\n## gRPC\n")
+	connectExamples, grpcExamples, _ := strings.Cut(readProjectFile(t, "docs/reference/api.md"), "\n## gRPC\n")
 	if output := shell.runExamples(connectExamples); !strings.Contains(output, "chainlog/nl/rtm/") {
 		t.Errorf("the examples printed no head:\n%s", output)
 	}
@@ -226,22 +235,16 @@ func TestDocumentsListEveryErrorCodeCommandAndNodeSetting(t *testing.T) {
 			}
 		}
 	}
-	requireListed("docs/api.md", findGroups(`Code = "(\w+)"`, readProjectFile(t, "entry/errors.go")), 50)
-	requireListed("docs/operations.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/server/node/config.go")), 10)
+	requireListed("docs/reference/api.md", findGroups(`Code = "(\w+)"`, readProjectFile(t, "entry/errors.go")), 50)
+	requireListed("docs/reference/settings.md", findGroups(`json:"(\w+),omitempty"`, readProjectFile(t, "internal/server/node/config.go")), 10)
 	_, commandList, _ := strings.Cut(harness.Run(t, "", "--help").Stdout, "Getting started:")
 	commandList, _, _ = strings.Cut(commandList, "Additional Commands:")
-	requireListed("docs/cli.md", findGroups(`(?m)^  (\w+) `, commandList), 30)
+	requireListed("docs/reference/cli.md", findGroups(`(?m)^  (\w+) `, commandList), 30)
 }
 
-func TestAlertsAndDashboardUseExistingMetricsAndRunbooks(t *testing.T) {
+func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
 	t.Parallel()
-	alerts, guide := readProjectFile(t, "deploy/alerts.yml"), readProjectFile(t, "docs/operations.md")
-	for _, anchor := range findGroups(`operations\.md#(\S+)`, alerts) {
-		if !strings.Contains(strings.ToLower(guide), "\n## "+strings.ReplaceAll(anchor, "-", " ")+"\n") {
-			t.Errorf("docs/operations.md has no section for runbook %s", anchor)
-		}
-	}
-
+	alerts, guide := readProjectFile(t, "deploy/alerts.yml"), readProjectFile(t, "docs/guides/troubleshoot.md")
 	cluster := harness.StartCluster(t, devcluster.Options{ObjectStore: "file://" + t.TempDir()})
 	viewMetricsAddress, err := cluster.Ports.AllocateAddress()
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package promises checks the promises of docs/guarantees.md on real processes under load and faults.
+// Package promises checks the promises of docs/reference/guarantees.md on real processes under load and faults.
 //
 // Package recorder generates the load and records a history.History. Package checker judges it, using
 // package spec instead of the product's own decoding and hashing. Command promisecheck runs both

@@ -23,11 +23,11 @@ func readFile(t *testing.T, path string) string {
 
 // README.md names a test as `DIRECTORY.TestName`, or as `TestName` if it is in this package.
 func TestDocumentsNameEveryPromiseAndOnlyTestsThatExist(t *testing.T) {
-	guarantees := readFile(t, filepath.Join(harness.GetModuleRoot(), "docs", "guarantees.md"))
+	guarantees := readFile(t, filepath.Join(harness.GetModuleRoot(), "docs", "reference", "guarantees.md"))
 	document := readFile(t, "README.md")
 	for _, promise := range checker.Promises {
 		if !strings.Contains(guarantees, "(`"+string(promise)+"`)\n") {
-			t.Errorf("docs/guarantees.md has no section for %s", promise)
+			t.Errorf("docs/reference/guarantees.md has no section for %s", promise)
 		}
 		_, section, _ := strings.Cut(document, "### `"+string(promise)+"`\n")
 		if section, _, _ = strings.Cut(section, "\n#"); !strings.Contains(section, "Test") {

@@ -7,7 +7,7 @@ export const HASH_SIZE = 32;
 /** The size in bytes of an Ed25519 public key. */
 export const KEY_SIZE = 32;
 
-/** Decodes the primitive types of docs/format.md. Every violation throws a ChainlogError with `errorCode`. */
+/** Decodes the primitive types of docs/reference/format.md. Every violation throws a ChainlogError with `errorCode`. */
 export class Decoder {
   offset = 0;
 

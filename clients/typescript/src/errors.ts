@@ -1,4 +1,4 @@
-/** A failure with one of the stable codes of docs/api.md. */
+/** A failure with one of the stable codes of docs/reference/api.md. */
 export class ChainlogError extends Error {
   override name = "ChainlogError";
 

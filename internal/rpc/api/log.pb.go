@@ -5,7 +5,7 @@
 // source: chainlog/v1/log.proto
 
 // The log's API. Signed and hashed structures travel as bytes in the encodings
-// of docs/format.md. Positions start at 1.
+// of docs/reference/format.md. Positions start at 1.
 
 package api
 
@@ -483,7 +483,7 @@ func (x *AppendResponse) GetCreditEntriesPerSecond() uint32 {
 }
 
 // ReceiptProof ties all saved results of one response to one majority-signed head.
-// The writer computes the head's root; see "Receipts" in docs/format.md.
+// The writer computes the head's root; see "Receipts" in docs/reference/format.md.
 type ReceiptProof struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	HeadSize uint64                 `protobuf:"varint,1,opt,name=head_size,json=headSize,proto3" json:"head_size,omitempty"`
@@ -871,7 +871,7 @@ type GetWriterStateRequest struct {
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The next_grant of the previous response.
 	FromGrant uint64 `protobuf:"varint,3,opt,name=from_grant,json=fromGrant,proto3" json:"from_grant,omitempty"`
-	// Also list the grants that the key has not accepted. docs/client.md has the rule.
+	// Also list the grants that the key has not accepted. docs/reference/client.md has the rule.
 	IncludeUnaccepted bool `protobuf:"varint,4,opt,name=include_unaccepted,json=includeUnaccepted,proto3" json:"include_unaccepted,omitempty"`
 	// Fill former_grants.
 	IncludeFormer bool `protobuf:"varint,5,opt,name=include_former,json=includeFormer,proto3" json:"include_former,omitempty"`
@@ -1621,7 +1621,7 @@ func (x *FormerGrant) GetRotatedAt() uint64 {
 type WriterGrant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The permission bits of docs/format.md.
+	// The permission bits of docs/reference/format.md.
 	Permissions  uint32   `protobuf:"varint,2,opt,name=permissions,proto3" json:"permissions,omitempty"`
 	TypePrefixes []string `protobuf:"bytes,3,rep,name=type_prefixes,json=typePrefixes,proto3" json:"type_prefixes,omitempty"`
 	// Unix microseconds.
@@ -3105,7 +3105,7 @@ func (*FindPositionsRequest_Kind) isFindPositionsRequest_Selector() {}
 
 func (*FindPositionsRequest_KeyHashes) isFindPositionsRequest_Selector() {}
 
-// FindPositionsResponse completes a position list of docs/format.md. For one
+// FindPositionsResponse completes a position list of docs/reference/format.md. For one
 // request, honest replicas return the same positions, last_position and root.
 type FindPositionsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`

@@ -71,9 +71,9 @@ var remedies = map[string]string{
 	problemSplitMissing:        "the node retries by itself; if the shard refuses the split, run `chainlog shard create` for that port with an operator's key",
 	problemRegistryWithheld:    "a recovery gave up those records; endorse it if the message asks for that, or else save this disk and replace it once the other replicas of its shards are current",
 	problemReplicaNotOpen:      "free space in data_directory, repair the object store, or remove the files of another shard ID; the node retries by itself",
-	problemStoreOmitted:        "add the store to this node, or retire it; see docs/object-store.md",
-	problemStoreReplaced:       "retire that store; see docs/object-store.md",
-	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/witnesses.md",
+	problemStoreOmitted:        "add the store to this node, or retire it; see docs/reference/object-store.md",
+	problemStoreReplaced:       "retire that store; see docs/reference/object-store.md",
+	problemWitnessConflict:     "the shard may have been rewritten or rolled back; keep every disk, and see docs/reference/witnesses.md",
 	problemWitnessRejected:     "configure the witness for this shard (`chainlog witness origin` prints its keys), or correct or remove it with `chainlog witness`",
 }
 

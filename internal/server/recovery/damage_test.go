@@ -66,7 +66,7 @@ func listFileDamages() []fileDamage {
 	return damages
 }
 
-// diskModel knows from the formats in docs/storage.md alone which bytes hold each record.
+// diskModel knows from the formats in docs/reference/storage.md alone which bytes hold each record.
 type diskModel struct{ intact, damaged map[string][]byte }
 
 func indexByBaseName(files map[string][]byte) map[string][]byte {

@@ -14,7 +14,7 @@ import (
 // A segment holds a fixed range of positions in three files. The records file has
 // one slot per position: a frame and, after it, unused zero bytes. The table file
 // has one fixed-size row per position: the chain hash and the end of the slot.
-// The signers file has the public keys that frames refer to. docs/storage.md specifies the bytes.
+// The signers file has the public keys that frames refer to. docs/reference/storage.md specifies the bytes.
 const (
 	defaultSegmentHeight = 16 // a segment has 2^16 positions
 

@@ -4,7 +4,7 @@
 //
 // The node's write-ahead log makes a record durable. Storage follows it in
 // batches: Sync sets the point to which a shard returns after a crash.
-// docs/storage.md describes the files.
+// docs/reference/storage.md describes the files.
 package storage
 
 import (

@@ -33,7 +33,7 @@ type manifest struct {
 	Head          proof.Head `json:"head"`
 }
 
-// layout names the files of an export directory, as docs/format.md specifies.
+// layout names the files of an export directory, as docs/reference/format.md specifies.
 type layout struct{ directory string }
 
 func formatPosition(position uint64) string { return fmt.Sprintf("%020d", position) }

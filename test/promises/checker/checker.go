@@ -1,4 +1,4 @@
-// Package checker checks a recorded history against the promises of docs/guarantees.md. It imports
+// Package checker checks a recorded history against the promises of docs/reference/guarantees.md. It imports
 // no package of the product.
 package checker
 
@@ -14,7 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/promises/history"
 )
 
-// Promise names a section of docs/guarantees.md.
+// Promise names a section of docs/reference/guarantees.md.
 type Promise string
 
 // The promises.

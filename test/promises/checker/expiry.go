@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// retentionDays has the custody view's retention periods in docs/custody.md. After any other type, a row does not expire.
+// retentionDays has the custody view's retention periods in docs/reference/custody.md. After any other type, a row does not expire.
 var retentionDays = map[string]int{
 	"delivered": 1, "decommissioning": 1, "destroying": 1,
 	"departing": 14, "shipping": 14, "consigning": 14, "departed": 14, "gate_out": 14,

@@ -1,5 +1,5 @@
 // Command promisecheck records what clients of a running cluster see, and checks the records against
-// the promises of docs/guarantees.md. Run "record" on any number of machines during the faults,
+// the promises of docs/reference/guarantees.md. Run "record" on any number of machines during the faults,
 // "finish" once for each shard afterwards, and "check" on all of their files together.
 package main
 

@@ -1,4 +1,4 @@
-// Package spec is a second implementation of the encodings and hashes in docs/format.md. It imports
+// Package spec is a second implementation of the encodings and hashes in docs/reference/format.md. It imports
 // only the standard library, so that a defect in the product cannot hide itself from the checker.
 package spec
 

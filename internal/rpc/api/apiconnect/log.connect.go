@@ -3,7 +3,7 @@
 // Source: chainlog/v1/log.proto
 
 // The log's API. Signed and hashed structures travel as bytes in the encodings
-// of docs/format.md. Positions start at 1.
+// of docs/reference/format.md. Positions start at 1.
 package apiconnect
 
 import (

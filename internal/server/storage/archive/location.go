@@ -1,6 +1,6 @@
 // Package archive keeps what makes an object store a complete backup, beside the sealed segments that package
 // storage uploads: majority-signed heads, the records after the last uploaded segment, and a checkpoint state.
-// Its readers trust no byte of the store. docs/object-store.md specifies the objects.
+// Its readers trust no byte of the store. docs/reference/object-store.md specifies the objects.
 package archive
 
 import (

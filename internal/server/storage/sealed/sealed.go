@@ -1,5 +1,5 @@
 // Package sealed is the format of a complete segment as one object: compressed blocks of records, their
-// postings, a directory of both, and a trailer. docs/object-store.md specifies the bytes.
+// postings, a directory of both, and a trailer. docs/reference/object-store.md specifies the bytes.
 package sealed
 
 import (
