@@ -21,7 +21,7 @@ func (w *Writer) AppendIf(ctx context.Context, lastPosition uint64, events ...en
 	return result.Receipt, result.Err
 }
 
-// AppendIfAsync is to AppendIf what AppendAsync is to Append. It waits for Client.ResolveCondition.
+// AppendIfAsync is to AppendIf what AppendAsync is to Append. Below feature level 5, it waits for Client.ResolveCondition.
 func (w *Writer) AppendIfAsync(ctx context.Context, lastPosition uint64, events []entry.Event, callback func(Result)) error {
 	pending := w.prepareConditionalEntry(ctx, lastPosition, events)
 	pending.callback = callback
@@ -29,10 +29,13 @@ func (w *Writer) AppendIfAsync(ctx context.Context, lastPosition uint64, events 
 }
 
 // prepareConditionalEntry returns the entry with the result of ResolveCondition, which is its condition or its refusal.
-// Until the port opens, it leaves that to the sender.
+// Until the port opens, it leaves that to the sender. From entry.FeatureLevelCustodyControls on, it leaves that to the replica.
 func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint64, events []entry.Event) *pendingEntry {
 	pending := newConditionalEntry(lastPosition, events)
 	target := w.getTarget()
+	if pending.isSum = target.name == w.shard && w.client.cluster.acceptsSums(w.shard); pending.isSum {
+		return pending
+	}
 	if pending.isUnresolved = target.name != w.shard; pending.hasResult() || !pending.isUnresolved && target.hasNoPredecessor.Load() {
 		return pending
 	}
@@ -52,6 +55,10 @@ func (w *Writer) prepareConditionalEntry(ctx context.Context, lastPosition uint6
 		writeShard, resolution.err = w.client.ResolveWriteShard(ctx, w.shard)
 	}
 	if pending.isUnresolved = writeShard != w.shard; !pending.isUnresolved {
+		// ResolveWriteShard may have loaded the registry.
+		if pending.isSum = resolution.err == nil && w.client.cluster.acceptsSums(w.shard); pending.isSum {
+			return pending
+		}
 		if resolution.err == nil {
 			resolution.lastPosition, resolution.err = w.client.ResolveCondition(ctx, w.shard, pending.content.Events[0].Key, lastPosition)
 		}
@@ -70,7 +77,7 @@ func (e *pendingEntry) applyResolution(resolution conditionResolution) {
 
 // unresolveCondition reverses applyResolution, if the entry has a resolved condition.
 func (e *pendingEntry) unresolveCondition() {
-	if e.ifLastPosition != nil && !e.isUnresolved {
+	if e.ifLastPosition != nil && !e.isUnresolved && !e.isSum {
 		e.ifLastPosition, e.countryPosition, e.isUnresolved = new(*e.ifLastPosition+e.countryPosition), 0, true
 	}
 }
@@ -125,6 +132,8 @@ type signedCondition struct {
 	fallbackDigest    entry.Hash
 	// countryPosition is what ResolveCondition subtracted from the caller's condition. No outbox stores it.
 	countryPosition uint64
+	// isSum makes the replica resolve lastPosition.
+	isSum bool
 	// erasure replaces lastPosition for a tombstone. One that other keys have signed has no fallback.
 	erasure *entry.ErasureCondition
 	// omitsFallback makes a failure append nothing, and gives it entry.CodeUnsafeChange.
@@ -140,7 +149,7 @@ func (c *signedCondition) encodeInto(message *api.ConditionalEntry) {
 		message.FallbackSignature = c.fallbackSignature.Value[:]
 	}
 	if c.erasure == nil {
-		message.IfLastPosition = &c.lastPosition
+		message.IfLastPosition, message.IsSum = &c.lastPosition, c.isSum
 		return
 	}
 	message.IfUnchangedSince = max(c.erasure.Position, entry.GenesisPosition)

@@ -22,6 +22,8 @@ type pendingEntry struct {
 	// ifLastPosition is nil unless content has a condition.
 	ifLastPosition  *uint64
 	countryPosition uint64
+	// isSum reports that the replica resolves ifLastPosition, so that it never passes ResolveCondition.
+	isSum bool
 	// isUnresolved reports that ifLastPosition has not passed ResolveCondition, because the port was not open.
 	isUnresolved bool
 	// requiresPort reports that the port has opened without a split, so ifLastPosition must not be judged in the country's shard.
@@ -195,7 +197,7 @@ func (p *pipeline) takeBatch(now time.Time, batch []outgoingEntry, maxCount, max
 		if p.isInCountry {
 			pending.unresolveCondition()
 		}
-		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition})
+		batch = append(batch, outgoingEntry{p.session.addHeader(pending.content, p.firstSequence+uint64(p.sendIndex)), pending.ifLastPosition, pending.countryPosition, pending.isSum})
 		if pending.restartsSession {
 			batch[len(batch)-1].Continues = false
 		}

@@ -18,7 +18,7 @@ import (
 // entry.CodeConditionFailed if it finds that lastPosition is not the sum of the key's last positions in both.
 // The port checks the rest; its refusal lacks the difference between lastPosition and the result.
 //
-// A Writer and an Outbox call it themselves, so give them the original condition.
+// Give a Writer and an Outbox the original condition, which they or the replica resolve.
 func (c *Client) ResolveCondition(ctx context.Context, shard entry.ShardName, key []byte, lastPosition uint64) (uint64, error) {
 	predecessor, err := c.findPredecessor(ctx, shard)
 	if err != nil {
@@ -86,4 +86,14 @@ func (c *Client) findPredecessor(ctx context.Context, shard entry.ShardName) (en
 	}
 	c.cluster.getShard(shard).hasNoPredecessor.Store(true)
 	return "", nil
+}
+
+// acceptsSums reports whether the cached registry shows that every replica of shard resolves a port's condition itself.
+func (c *cluster) acceptsSums(shard entry.ShardName) bool {
+	country := c.countries[shard.GetCountry()]
+	if country == nil {
+		return false
+	}
+	snapshot := country.current.Load()
+	return snapshot != nil && snapshot.state.GetFeatureLevel() >= entry.FeatureLevelCustodyControls
 }

@@ -64,6 +64,7 @@ type outgoingEntry struct {
 	entry.Entry
 	ifLastPosition  *uint64
 	countryPosition uint64
+	isSum           bool
 }
 
 func (s *sender) run() {
@@ -445,7 +446,7 @@ func signEntries(shardID entry.Hash, signer *entry.Signer, entries []outgoingEnt
 			signed[i] = sentEntry{digest: digest, signatures: entries[i].Signatures}
 			if lastPosition := entries[i].ifLastPosition; lastPosition != nil {
 				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, *lastPosition)
-				signed[i].condition.countryPosition = entries[i].countryPosition
+				signed[i].condition.countryPosition, signed[i].condition.isSum = entries[i].countryPosition, entries[i].isSum
 			} else if erasure := getErasureCondition(&entries[i].Entry); erasure != nil {
 				signed[i].condition = signCondition(shardID, signer, &entries[i].Entry, 0)
 				signed[i].condition.erasure = erasure

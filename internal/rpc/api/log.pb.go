@@ -319,8 +319,11 @@ type ConditionalEntry struct {
 	IfUnchangedSince uint64 `protobuf:"varint,95,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3" json:"if_unchanged_since,omitempty"`
 	// Up to 16,384 key hashes, concatenated.
 	WatchedKeyHashes []byte `protobuf:"bytes,96,opt,name=watched_key_hashes,json=watchedKeyHashes,proto3" json:"watched_key_hashes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a port, if_last_position and a failure's last_position are then sums: of the key's last positions there,
+	// and in the country's shard that took the port's earlier events. It needs feature level 5, since an earlier node ignores it.
+	IsSum         bool `protobuf:"varint,98,opt,name=is_sum,json=isSum,proto3" json:"is_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConditionalEntry) Reset() {
@@ -386,6 +389,13 @@ func (x *ConditionalEntry) GetWatchedKeyHashes() []byte {
 		return x.WatchedKeyHashes
 	}
 	return nil
+}
+
+func (x *ConditionalEntry) GetIsSum() bool {
+	if x != nil {
+		return x.IsSum
+	}
+	return false
 }
 
 type AppendResponse struct {
@@ -3584,13 +3594,14 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12N\n" +
 	"\x13conditional_entries\x18\x05 \x03(\v2\x1d.chainlog.v1.ConditionalEntryR\x12conditionalEntries\x12\x19\n" +
 	"\bfor_port\x18F \x01(\tR\aforPort\x12\x14\n" +
-	"\x05trace\x18G \x01(\bR\x05traceJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
+	"\x05trace\x18G \x01(\bR\x05traceJ\x04\b\x04\x10\x05\"\x94\x02\n" +
 	"\x10ConditionalEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
 	"\x10if_last_position\x18\x02 \x01(\x04H\x00R\x0eifLastPosition\x88\x01\x01\x12-\n" +
 	"\x12fallback_signature\x18\x03 \x01(\fR\x11fallbackSignature\x12,\n" +
 	"\x12if_unchanged_since\x18_ \x01(\x04R\x10ifUnchangedSince\x12,\n" +
-	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashesB\x13\n" +
+	"\x12watched_key_hashes\x18` \x01(\fR\x10watchedKeyHashes\x12\x15\n" +
+	"\x06is_sum\x18b \x01(\bR\x05isSumB\x13\n" +
 	"\x11_if_last_positionJ\x04\ba\x10b\"\x8a\x02\n" +
 	"\x0eAppendResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.chainlog.v1.AppendResultR\aresults\x12\x17\n" +

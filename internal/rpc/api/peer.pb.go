@@ -981,6 +981,112 @@ func (x *ListPinsResponse) GetPins() []*Pin {
 	return nil
 }
 
+type FindLastEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Keys  [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Allows requests to the object store.
+	MayFetch      bool `protobuf:"varint,3,opt,name=may_fetch,json=mayFetch,proto3" json:"may_fetch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLastEventsRequest) Reset() {
+	*x = FindLastEventsRequest{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLastEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLastEventsRequest) ProtoMessage() {}
+
+func (x *FindLastEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLastEventsRequest.ProtoReflect.Descriptor instead.
+func (*FindLastEventsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FindLastEventsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *FindLastEventsRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *FindLastEventsRequest) GetMayFetch() bool {
+	if x != nil {
+		return x.MayFetch
+	}
+	return false
+}
+
+type FindLastEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each key, a position, 0 if it has no event, or 2^64 - 1 if it needs may_fetch.
+	Positions     []uint64 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLastEventsResponse) Reset() {
+	*x = FindLastEventsResponse{}
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLastEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLastEventsResponse) ProtoMessage() {}
+
+func (x *FindLastEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLastEventsResponse.ProtoReflect.Descriptor instead.
+func (*FindLastEventsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FindLastEventsResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type ListRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both are 0, or from the previous response.
@@ -994,7 +1100,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1112,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[18]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1125,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRevocationsRequest) GetPoolId() uint64 {
@@ -1061,7 +1167,7 @@ type ListRevocationsResponse struct {
 
 func (x *ListRevocationsResponse) Reset() {
 	*x = ListRevocationsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1179,7 @@ func (x *ListRevocationsResponse) String() string {
 func (*ListRevocationsResponse) ProtoMessage() {}
 
 func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[19]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1192,7 @@ func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRevocationsResponse) GetEntries() [][]byte {
@@ -1133,7 +1239,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1251,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[20]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1264,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListSnapshotsRequest) GetShard() string {
@@ -1178,7 +1284,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1296,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[21]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1309,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSnapshotsResponse) GetManifestHashes() [][]byte {
@@ -1225,7 +1331,7 @@ type FetchSnapshotFileRequest struct {
 
 func (x *FetchSnapshotFileRequest) Reset() {
 	*x = FetchSnapshotFileRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1343,7 @@ func (x *FetchSnapshotFileRequest) String() string {
 func (*FetchSnapshotFileRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[22]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1356,7 @@ func (x *FetchSnapshotFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchSnapshotFileRequest) GetShard() string {
@@ -1283,7 +1389,7 @@ type FetchSnapshotFileResponse struct {
 
 func (x *FetchSnapshotFileResponse) Reset() {
 	*x = FetchSnapshotFileResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1401,7 @@ func (x *FetchSnapshotFileResponse) String() string {
 func (*FetchSnapshotFileResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[23]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1414,7 @@ func (x *FetchSnapshotFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotFileResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotFileResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchSnapshotFileResponse) GetData() []byte {
@@ -1329,7 +1435,7 @@ type FetchDamagedRegistryRequest struct {
 
 func (x *FetchDamagedRegistryRequest) Reset() {
 	*x = FetchDamagedRegistryRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1447,7 @@ func (x *FetchDamagedRegistryRequest) String() string {
 func (*FetchDamagedRegistryRequest) ProtoMessage() {}
 
 func (x *FetchDamagedRegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[24]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1460,7 @@ func (x *FetchDamagedRegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchDamagedRegistryRequest.ProtoReflect.Descriptor instead.
 func (*FetchDamagedRegistryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FetchDamagedRegistryRequest) GetPosition() uint64 {
@@ -1383,7 +1489,7 @@ type FetchDamagedRegistryResponse struct {
 
 func (x *FetchDamagedRegistryResponse) Reset() {
 	*x = FetchDamagedRegistryResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1501,7 @@ func (x *FetchDamagedRegistryResponse) String() string {
 func (*FetchDamagedRegistryResponse) ProtoMessage() {}
 
 func (x *FetchDamagedRegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[25]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1514,7 @@ func (x *FetchDamagedRegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchDamagedRegistryResponse.ProtoReflect.Descriptor instead.
 func (*FetchDamagedRegistryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchDamagedRegistryResponse) GetRecords() []byte {
@@ -1436,7 +1542,7 @@ type FetchLoggedEntriesRequest struct {
 
 func (x *FetchLoggedEntriesRequest) Reset() {
 	*x = FetchLoggedEntriesRequest{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[26]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1554,7 @@ func (x *FetchLoggedEntriesRequest) String() string {
 func (*FetchLoggedEntriesRequest) ProtoMessage() {}
 
 func (x *FetchLoggedEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[26]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1567,7 @@ func (x *FetchLoggedEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchLoggedEntriesRequest.ProtoReflect.Descriptor instead.
 func (*FetchLoggedEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FetchLoggedEntriesRequest) GetShard() string {
@@ -1488,7 +1594,7 @@ type FetchLoggedEntriesResponse struct {
 
 func (x *FetchLoggedEntriesResponse) Reset() {
 	*x = FetchLoggedEntriesResponse{}
-	mi := &file_chainlog_v1_peer_proto_msgTypes[27]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1606,7 @@ func (x *FetchLoggedEntriesResponse) String() string {
 func (*FetchLoggedEntriesResponse) ProtoMessage() {}
 
 func (x *FetchLoggedEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_peer_proto_msgTypes[27]
+	mi := &file_chainlog_v1_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1619,7 @@ func (x *FetchLoggedEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchLoggedEntriesResponse.ProtoReflect.Descriptor instead.
 func (*FetchLoggedEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FetchLoggedEntriesResponse) GetRecords() []byte {
@@ -1589,7 +1695,13 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12$\n" +
 	"\x04pins\x18\x03 \x03(\v2\x10.chainlog.v1.PinR\x04pinsJ\x04\b\x04\x10\x05R\fmin_position\"8\n" +
 	"\x10ListPinsResponse\x12$\n" +
-	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"~\n" +
+	"\x04pins\x18\x01 \x03(\v2\x10.chainlog.v1.PinR\x04pins\"^\n" +
+	"\x15FindLastEventsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +
+	"\tmay_fetch\x18\x03 \x01(\bR\bmayFetch\"6\n" +
+	"\x16FindLastEventsResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\"~\n" +
 	"\x16ListRevocationsRequest\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x06R\x06poolId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12-\n" +
@@ -1622,7 +1734,8 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"6\n" +
 	"\x1aFetchLoggedEntriesResponse\x12\x18\n" +
-	"\arecords\x18\x01 \x01(\fR\arecords2\xf8\t\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords2\xd3\n" +
+	"\n" +
 	"\vPeerService\x12S\n" +
 	"\fFetchRecords\x12 .chainlog.v1.FetchRecordsRequest\x1a!.chainlog.v1.FetchRecordsResponse\x12S\n" +
 	"\fProveRecords\x12 .chainlog.v1.ProveRecordsRequest\x1a!.chainlog.v1.ProveRecordsResponse\x12S\n" +
@@ -1637,7 +1750,8 @@ const file_chainlog_v1_peer_proto_rawDesc = "" +
 	"\rListSnapshots\x12!.chainlog.v1.ListSnapshotsRequest\x1a\".chainlog.v1.ListSnapshotsResponse\x12b\n" +
 	"\x11FetchSnapshotFile\x12%.chainlog.v1.FetchSnapshotFileRequest\x1a&.chainlog.v1.FetchSnapshotFileResponse\x12k\n" +
 	"\x14FetchDamagedRegistry\x12(.chainlog.v1.FetchDamagedRegistryRequest\x1a).chainlog.v1.FetchDamagedRegistryResponse\x12e\n" +
-	"\x12FetchLoggedEntries\x12&.chainlog.v1.FetchLoggedEntriesRequest\x1a'.chainlog.v1.FetchLoggedEntriesResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
+	"\x12FetchLoggedEntries\x12&.chainlog.v1.FetchLoggedEntriesRequest\x1a'.chainlog.v1.FetchLoggedEntriesResponse\x12Y\n" +
+	"\x0eFindLastEvents\x12\".chainlog.v1.FindLastEventsRequest\x1a#.chainlog.v1.FindLastEventsResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
 var (
 	file_chainlog_v1_peer_proto_rawDescOnce sync.Once
@@ -1651,7 +1765,7 @@ func file_chainlog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_peer_proto_rawDescData
 }
 
-var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_chainlog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*FetchRecordsRequest)(nil),          // 0: chainlog.v1.FetchRecordsRequest
 	(*FetchRecordsResponse)(nil),         // 1: chainlog.v1.FetchRecordsResponse
@@ -1671,24 +1785,26 @@ var file_chainlog_v1_peer_proto_goTypes = []any{
 	(*ListReferencesResponse)(nil),       // 15: chainlog.v1.ListReferencesResponse
 	(*ListPinsRequest)(nil),              // 16: chainlog.v1.ListPinsRequest
 	(*ListPinsResponse)(nil),             // 17: chainlog.v1.ListPinsResponse
-	(*ListRevocationsRequest)(nil),       // 18: chainlog.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil),      // 19: chainlog.v1.ListRevocationsResponse
-	(*ListSnapshotsRequest)(nil),         // 20: chainlog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),        // 21: chainlog.v1.ListSnapshotsResponse
-	(*FetchSnapshotFileRequest)(nil),     // 22: chainlog.v1.FetchSnapshotFileRequest
-	(*FetchSnapshotFileResponse)(nil),    // 23: chainlog.v1.FetchSnapshotFileResponse
-	(*FetchDamagedRegistryRequest)(nil),  // 24: chainlog.v1.FetchDamagedRegistryRequest
-	(*FetchDamagedRegistryResponse)(nil), // 25: chainlog.v1.FetchDamagedRegistryResponse
-	(*FetchLoggedEntriesRequest)(nil),    // 26: chainlog.v1.FetchLoggedEntriesRequest
-	(*FetchLoggedEntriesResponse)(nil),   // 27: chainlog.v1.FetchLoggedEntriesResponse
-	(*ProvedRecord)(nil),                 // 28: chainlog.v1.ProvedRecord
-	(*Pin)(nil),                          // 29: chainlog.v1.Pin
+	(*FindLastEventsRequest)(nil),        // 18: chainlog.v1.FindLastEventsRequest
+	(*FindLastEventsResponse)(nil),       // 19: chainlog.v1.FindLastEventsResponse
+	(*ListRevocationsRequest)(nil),       // 20: chainlog.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),      // 21: chainlog.v1.ListRevocationsResponse
+	(*ListSnapshotsRequest)(nil),         // 22: chainlog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),        // 23: chainlog.v1.ListSnapshotsResponse
+	(*FetchSnapshotFileRequest)(nil),     // 24: chainlog.v1.FetchSnapshotFileRequest
+	(*FetchSnapshotFileResponse)(nil),    // 25: chainlog.v1.FetchSnapshotFileResponse
+	(*FetchDamagedRegistryRequest)(nil),  // 26: chainlog.v1.FetchDamagedRegistryRequest
+	(*FetchDamagedRegistryResponse)(nil), // 27: chainlog.v1.FetchDamagedRegistryResponse
+	(*FetchLoggedEntriesRequest)(nil),    // 28: chainlog.v1.FetchLoggedEntriesRequest
+	(*FetchLoggedEntriesResponse)(nil),   // 29: chainlog.v1.FetchLoggedEntriesResponse
+	(*ProvedRecord)(nil),                 // 30: chainlog.v1.ProvedRecord
+	(*Pin)(nil),                          // 31: chainlog.v1.Pin
 }
 var file_chainlog_v1_peer_proto_depIdxs = []int32{
-	28, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
-	29, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
-	29, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
-	18, // 3: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
+	30, // 0: chainlog.v1.ProveRecordsResponse.records:type_name -> chainlog.v1.ProvedRecord
+	31, // 1: chainlog.v1.ListPinsRequest.pins:type_name -> chainlog.v1.Pin
+	31, // 2: chainlog.v1.ListPinsResponse.pins:type_name -> chainlog.v1.Pin
+	20, // 3: chainlog.v1.ListRevocationsResponse.next:type_name -> chainlog.v1.ListRevocationsRequest
 	0,  // 4: chainlog.v1.PeerService.FetchRecords:input_type -> chainlog.v1.FetchRecordsRequest
 	2,  // 5: chainlog.v1.PeerService.ProveRecords:input_type -> chainlog.v1.ProveRecordsRequest
 	4,  // 6: chainlog.v1.PeerService.GetChainHash:input_type -> chainlog.v1.GetChainHashRequest
@@ -1698,27 +1814,29 @@ var file_chainlog_v1_peer_proto_depIdxs = []int32{
 	12, // 10: chainlog.v1.PeerService.RecheckObject:input_type -> chainlog.v1.RecheckObjectRequest
 	14, // 11: chainlog.v1.PeerService.ListReferences:input_type -> chainlog.v1.ListReferencesRequest
 	16, // 12: chainlog.v1.PeerService.ListPins:input_type -> chainlog.v1.ListPinsRequest
-	18, // 13: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
-	20, // 14: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
-	22, // 15: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
-	24, // 16: chainlog.v1.PeerService.FetchDamagedRegistry:input_type -> chainlog.v1.FetchDamagedRegistryRequest
-	26, // 17: chainlog.v1.PeerService.FetchLoggedEntries:input_type -> chainlog.v1.FetchLoggedEntriesRequest
-	1,  // 18: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
-	3,  // 19: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
-	5,  // 20: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
-	7,  // 21: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
-	9,  // 22: chainlog.v1.PeerService.FetchHead:output_type -> chainlog.v1.FetchHeadResponse
-	11, // 23: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
-	13, // 24: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
-	15, // 25: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
-	17, // 26: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
-	19, // 27: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
-	21, // 28: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
-	23, // 29: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
-	25, // 30: chainlog.v1.PeerService.FetchDamagedRegistry:output_type -> chainlog.v1.FetchDamagedRegistryResponse
-	27, // 31: chainlog.v1.PeerService.FetchLoggedEntries:output_type -> chainlog.v1.FetchLoggedEntriesResponse
-	18, // [18:32] is the sub-list for method output_type
-	4,  // [4:18] is the sub-list for method input_type
+	20, // 13: chainlog.v1.PeerService.ListRevocations:input_type -> chainlog.v1.ListRevocationsRequest
+	22, // 14: chainlog.v1.PeerService.ListSnapshots:input_type -> chainlog.v1.ListSnapshotsRequest
+	24, // 15: chainlog.v1.PeerService.FetchSnapshotFile:input_type -> chainlog.v1.FetchSnapshotFileRequest
+	26, // 16: chainlog.v1.PeerService.FetchDamagedRegistry:input_type -> chainlog.v1.FetchDamagedRegistryRequest
+	28, // 17: chainlog.v1.PeerService.FetchLoggedEntries:input_type -> chainlog.v1.FetchLoggedEntriesRequest
+	18, // 18: chainlog.v1.PeerService.FindLastEvents:input_type -> chainlog.v1.FindLastEventsRequest
+	1,  // 19: chainlog.v1.PeerService.FetchRecords:output_type -> chainlog.v1.FetchRecordsResponse
+	3,  // 20: chainlog.v1.PeerService.ProveRecords:output_type -> chainlog.v1.ProveRecordsResponse
+	5,  // 21: chainlog.v1.PeerService.GetChainHash:output_type -> chainlog.v1.GetChainHashResponse
+	7,  // 22: chainlog.v1.PeerService.FetchCheckpoint:output_type -> chainlog.v1.FetchCheckpointResponse
+	9,  // 23: chainlog.v1.PeerService.FetchHead:output_type -> chainlog.v1.FetchHeadResponse
+	11, // 24: chainlog.v1.PeerService.ConfirmObject:output_type -> chainlog.v1.ConfirmObjectResponse
+	13, // 25: chainlog.v1.PeerService.RecheckObject:output_type -> chainlog.v1.RecheckObjectResponse
+	15, // 26: chainlog.v1.PeerService.ListReferences:output_type -> chainlog.v1.ListReferencesResponse
+	17, // 27: chainlog.v1.PeerService.ListPins:output_type -> chainlog.v1.ListPinsResponse
+	21, // 28: chainlog.v1.PeerService.ListRevocations:output_type -> chainlog.v1.ListRevocationsResponse
+	23, // 29: chainlog.v1.PeerService.ListSnapshots:output_type -> chainlog.v1.ListSnapshotsResponse
+	25, // 30: chainlog.v1.PeerService.FetchSnapshotFile:output_type -> chainlog.v1.FetchSnapshotFileResponse
+	27, // 31: chainlog.v1.PeerService.FetchDamagedRegistry:output_type -> chainlog.v1.FetchDamagedRegistryResponse
+	29, // 32: chainlog.v1.PeerService.FetchLoggedEntries:output_type -> chainlog.v1.FetchLoggedEntriesResponse
+	19, // 33: chainlog.v1.PeerService.FindLastEvents:output_type -> chainlog.v1.FindLastEventsResponse
+	19, // [19:34] is the sub-list for method output_type
+	4,  // [4:19] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1736,7 +1854,7 @@ func file_chainlog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_peer_proto_rawDesc), len(file_chainlog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

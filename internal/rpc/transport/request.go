@@ -15,7 +15,7 @@ import (
 // A request is received and decoded before any permission check, so these limits apply to anyone
 // who can connect.
 const (
-	// maxSmallRequestBytes limits the requests that carry no entries, heads, manifest or chunk.
+	// maxSmallRequestBytes limits the requests that carry no entries, keys, heads, manifest or chunk.
 	maxSmallRequestBytes = 64 << 10
 	// maxRequestFields limits a large request, because an empty list element decodes to 12 times its size.
 	maxRequestFields = 1 << 16
@@ -32,7 +32,7 @@ var HandlerOptions = connect.WithHandlerOptions(
 func selectRequestLimits(spec connect.Spec) []connect.HandlerOption {
 	switch spec.Procedure {
 	case apiconnect.AppendServiceAppendProcedure, apiconnect.AdminServiceRecoverProcedure, apiconnect.AdminServicePlanRecoveryProcedure,
-		apiconnect.SnapshotServicePutManifestProcedure, apiconnect.SnapshotServicePutChunkProcedure:
+		apiconnect.SnapshotServicePutManifestProcedure, apiconnect.SnapshotServicePutChunkProcedure, apiconnect.PeerServiceFindLastEventsProcedure:
 		unmarshalJSON := protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal
 		return []connect.HandlerOption{
 			connect.WithReadMaxBytes(MaxMessageBytes),

@@ -29,7 +29,7 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = q.checkAuthorityFields(&result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = outcomeRejected, append(failed, pending)
-			} else if result.Err = checkCondition(pending.condition, &result.Prepared.Entry); result.Err != nil {
+			} else if result.Err = checkCondition(pending.condition.getProposed(), &result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else if result.Err = q.checkAuthority(state, result.Prepared, timestamp); result.Err != nil {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
@@ -42,13 +42,15 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 				pending.outcome, failed = outcomeUnconfirmed, append(failed, pending)
 			} else if result.Err = checkCanonicalKeys(&result.Prepared.Entry); result.Err != nil {
 				pending.outcome, failed = api.Outcome_OUTCOME_REFUSED, append(failed, pending)
+			} else if pending.condition != nil && pending.condition.lookupErr != nil {
+				result.Err, pending.outcome, failed = pending.condition.lookupErr, api.Outcome_OUTCOME_REFUSED, append(failed, pending)
 			} else {
 				valid = append(valid, pending)
 			}
 		}
 	})
 	finishAttempts(failed)
-	return q.observeConditions(q.observeErasureConditions(valid))
+	return valid
 }
 
 // checkAuthority judges prepared by state and by the revocations of other shards, at timestamp or else at the log's time.
@@ -103,9 +105,12 @@ func (q *Queue) confirmRejections(attempts []*attempt) {
 			if rejected.result.Err == nil && wasExpired {
 				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED, staleness.NewDisputedExpiryError(q.name))
 			} else if rejected.result.Err == nil {
-				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED,
-					entry.Errorf(entry.CodeNotReady, "this replica of shard %s has only now learned of the signer's authority; send the same entry again", q.name))
+				markFailed(unconfirmed[i:i+1], api.Outcome_OUTCOME_REFUSED, q.newAuthorityChangedError())
 			}
 		}
 	})
+}
+
+func (q *Queue) newAuthorityChangedError() *entry.Error {
+	return entry.Errorf(entry.CodeNotReady, "this replica of shard %s has only now learned of the signer's authority; send the same entry again", q.name)
 }

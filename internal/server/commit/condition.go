@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -16,7 +15,7 @@ import (
 type requestEntries struct {
 	encodings [][]byte
 	// conditions is nil, or parallel to encodings.
-	conditions []*replica.Condition
+	conditions []*requestCondition
 	forPort    entry.ShardName
 	// trace is nil unless the request asks for stages.
 	trace *requestTrace
@@ -34,7 +33,7 @@ func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry, 
 	case len(encodings) > 0:
 		return requestEntries{}, entry.Errorf(entry.CodeInvalidArgument, "an append request has both entries and conditional_entries; put all into conditional_entries")
 	}
-	entries := requestEntries{encodings: make([][]byte, len(conditional)), conditions: make([]*replica.Condition, len(conditional)), forPort: forPort}
+	entries := requestEntries{encodings: make([][]byte, len(conditional)), conditions: make([]*requestCondition, len(conditional)), forPort: forPort}
 	for i, message := range conditional {
 		condition, err := decodeCondition(message)
 		if err != nil {
@@ -45,10 +44,56 @@ func newRequestEntries(encodings [][]byte, conditional []*api.ConditionalEntry, 
 	return entries, nil
 }
 
+// requestCondition is the condition of an attempt. Its lookup completes the embedded Condition.
+type requestCondition struct {
+	replica.Condition
+	requestedPosition uint64
+	// isSum is that of the request. The predecessor's part of the sum is countryPosition, once hasCountryPosition is set.
+	isSum, hasCountryPosition bool
+	countryPosition           uint64
+	// key is that of the entry's first event, and keyHashes the result of ListKeyHashes.
+	key       []byte
+	keyHashes []entry.KeyHash
+	// lookupErr is why the entry must not be proposed, or nil.
+	lookupErr *entry.Error
+	// hasLookupEnded belongs to writer.heldMutex.
+	hasLookupEnded bool
+}
+
+// setCountryPosition makes the condition one on the port alone. Shards have no common order. But a key's last
+// position never falls in either, so an earlier read has the present sum only if it has both present positions.
+func (c *requestCondition) setCountryPosition(position uint64) {
+	c.countryPosition, c.hasCountryPosition, c.LastPosition = position, true, c.requestedPosition-position
+	if position > c.requestedPosition {
+		c.LastPosition = math.MaxUint64 // No event has that position.
+	}
+}
+
+// addCountryPosition converts a failure of the condition on the port alone into one of the sum. c may be nil.
+func (c *requestCondition) addCountryPosition(failure *entry.Error) *entry.Error {
+	if c == nil || c.countryPosition == 0 || failure.Code != entry.CodeConditionFailed {
+		return failure
+	}
+	converted := entry.Errorf(entry.CodeConditionFailed, "the key's last position is %d in the country's shard and %d in the port; if_last_position is %d, expected their sum",
+		c.countryPosition, failure.LastPosition, c.requestedPosition)
+	if converted.LastPosition = c.countryPosition + failure.LastPosition; converted.LastPosition == c.requestedPosition {
+		converted.Message = "the condition failed in an earlier attempt; read the key again"
+	}
+	return converted
+}
+
+// getProposed returns the condition for the proposal. c may be nil, and the result is then nil too.
+func (c *requestCondition) getProposed() *replica.Condition {
+	if c == nil {
+		return nil
+	}
+	return &c.Condition
+}
+
 const keyHashBytes = len(entry.KeyHash{})
 
 // decodeCondition returns nil for an unconditional entry.
-func decodeCondition(message *api.ConditionalEntry) (*replica.Condition, error) {
+func decodeCondition(message *api.ConditionalEntry) (*requestCondition, error) {
 	signature, watched, isErasure := message.GetFallbackSignature(), message.GetWatchedKeyHashes(), message.GetIfUnchangedSince() != 0
 	isConditional := isErasure || message.IfLastPosition != nil
 	switch {
@@ -58,10 +103,13 @@ func decodeCondition(message *api.ConditionalEntry) (*replica.Condition, error) 
 		return nil, fmt.Errorf("fallback_signature has %d bytes, expected none, or 64 together with if_last_position or if_unchanged_since", len(signature))
 	case len(watched) > 0 && (len(watched)%keyHashBytes != 0 || len(watched) > entry.MaxWatchedKeys*keyHashBytes || !isErasure):
 		return nil, fmt.Errorf("watched_key_hashes has %d bytes, expected none, or up to %d hashes of %d bytes together with if_unchanged_since", len(watched), entry.MaxWatchedKeys, keyHashBytes)
+	case message.GetIsSum() && message.IfLastPosition == nil:
+		return nil, errors.New("is_sum is set without if_last_position")
 	case !isConditional:
 		return nil, nil
 	}
-	condition := &replica.Condition{LastPosition: max(message.GetIfLastPosition(), message.GetIfUnchangedSince()), FallbackSignature: signature, IsErasure: isErasure}
+	condition := &requestCondition{isSum: message.GetIsSum(), requestedPosition: max(message.GetIfLastPosition(), message.GetIfUnchangedSince())}
+	condition.Condition = replica.Condition{LastPosition: condition.requestedPosition, FallbackSignature: signature, IsErasure: isErasure}
 	for keyHash := range slices.Chunk(watched, keyHashBytes) {
 		condition.SpellingHashes = append(condition.SpellingHashes, entry.KeyHash(keyHash))
 	}
@@ -80,71 +128,4 @@ func checkCondition(condition *replica.Condition, e *entry.Entry) *entry.Error {
 	return nil
 }
 
-// observeErasureConditions is observeConditions for tombstones. It needs no history before their checks.
-func (q *Queue) observeErasureConditions(attempts []*attempt) []*attempt {
-	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
-		condition := pending.condition
-		if condition == nil || !condition.IsErasure {
-			return false
-		}
-		condition.CountsTombstones = slices.Contains(condition.SpellingHashes, entry.AnyTombstone)
-		positions, size, err := q.shard.FindLastEvents(condition.ListKeyHashes(&pending.result.Prepared.Entry), min(condition.LastPosition, math.MaxUint64-1)+1)
-		if err != nil {
-			refuseAll([]*attempt{pending}, q.newLookupError(err))
-			return true
-		}
-		condition.ObservedPosition, condition.ObservedSize = slices.Max(append(positions, condition.LastPosition)), size
-		return false
-	})
-}
-
-// ErrLookupPending means that Target.FindLastEvents has requested a part of the index from the object store.
-var ErrLookupPending = errors.New("the index of the key's old events is being fetched")
-
-// lookupRetryDelay is the retry hint of an entry that is refused with ErrLookupPending.
-const lookupRetryDelay = 50 * time.Millisecond
-
-func (q *Queue) newLookupError(cause error) *entry.Error {
-	if errors.Is(cause, ErrLookupPending) {
-		err := entry.Errorf(entry.CodeOverloaded, "shard %s cannot check the condition yet: %v; retry after %s", q.name, cause, lookupRetryDelay)
-		err.RetryAfter = lookupRetryDelay
-		return err
-	}
-	return entry.Errorf(entry.CodeNotReady, "this replica of shard %s cannot look up the key's latest event: %v; use another replica", q.name, cause)
-}
-
 func (a *attempt) hasAppendCondition() bool { return a.condition != nil && !a.condition.IsErasure }
-
-// observeConditions looks up the key of each conditional attempt, so that no replica has to search the
-// whole history when it applies the entry. It finishes the attempts for which it cannot, and returns the others.
-func (q *Queue) observeConditions(attempts []*attempt) []*attempt {
-	var conditional []*attempt
-	var keyHashes []entry.KeyHash
-	// The hashes of conditional[i] are keyHashes[offsets[i]:offsets[i+1]].
-	offsets := []int{0}
-	for _, pending := range attempts {
-		if pending.hasAppendCondition() {
-			event := &pending.result.Prepared.Entry.Events[0]
-			pending.condition.SpellingHashes = replica.HashOtherSpellings(q.shardID, event.Key, q.shard.MayHaveUnlistedSpellings())
-			keyHashes = append(keyHashes, pending.condition.ListKeyHashes(&pending.result.Prepared.Entry)...)
-			conditional, offsets = append(conditional, pending), append(offsets, len(keyHashes))
-		}
-	}
-	if len(conditional) == 0 {
-		return attempts
-	}
-	positions, size, err := q.shard.FindLastEvents(keyHashes, entry.GenesisPosition)
-	if err != nil && len(conditional) > 1 {
-		// The failure may concern only the keys whose index is in the object store.
-		return slices.DeleteFunc(attempts, func(pending *attempt) bool { return len(q.observeConditions([]*attempt{pending})) == 0 })
-	}
-	if err != nil {
-		attempts = slices.DeleteFunc(attempts, (*attempt).hasAppendCondition)
-		refuseAll(conditional, q.newLookupError(err))
-		return attempts
-	}
-	for i, pending := range conditional {
-		pending.condition.ObservedPosition, pending.condition.ObservedSize = slices.Max(positions[offsets[i]:offsets[i+1]]), size
-	}
-	return attempts
-}

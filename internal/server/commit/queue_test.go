@@ -99,11 +99,15 @@ func (s *fakeShard) Submit(submissions []replica.Submission) {
 	s.submissions = append(s.submissions, submissions...)
 }
 
-// ResolveDuplicate takes the rejection's code as its instruction.
-func (*fakeShard) FindLastEvents(keyHashes []entry.KeyHash, _ uint64) ([]uint64, uint64, error) {
+func (*fakeShard) FindLastEvents(keyHashes []entry.KeyHash, _ uint64, _ bool) ([]uint64, uint64, error) {
 	return make([]uint64, len(keyHashes)), 0, nil
 }
 
+func (*fakeShard) FindPredecessorEvents(keys [][]byte, _ bool) ([]uint64, error) {
+	return make([]uint64, len(keys)), nil
+}
+
+// ResolveDuplicate takes the rejection's code as its instruction.
 func (*fakeShard) ResolveDuplicate(result replica.Result, _ *replica.Condition) (replica.Result, error) {
 	switch result.Err.Code {
 	case entry.CodeSequenceUsed:

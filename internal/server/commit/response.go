@@ -45,11 +45,11 @@ func (q *Queue) buildResponse(attempts []*attempt) *api.AppendResponse {
 	for i, finished := range attempts {
 		switch {
 		case !finished.isSaved():
-			q.describeFailure(response.Results[i], finished.result.Err)
+			q.describeFailure(response.Results[i], finished.condition.addCountryPosition(finished.result.Err))
 		case finished.result.ConditionErr != nil:
 			// What was saved, and is proved, is the entry's fallback.
 			response.Results[i].Outcome, savedCount = api.Outcome_OUTCOME_REFUSED, savedCount-1
-			q.describeFailure(response.Results[i], finished.result.ConditionErr)
+			q.describeFailure(response.Results[i], finished.condition.addCountryPosition(finished.result.ConditionErr))
 		case finished.stageTimes != nil && finished.source != nil:
 			q.finishStages(finished, response.Results[i])
 		}
@@ -82,7 +82,10 @@ func (q *Queue) proveResults(attempts []*attempt, results []*api.AppendResult) (
 // resolveRejection decides the outcome of an attempt that the verifier rejected. It may read from
 // disk, so it runs on a goroutine that serves only this writer.
 func (q *Queue) resolveRejection(rejected *attempt) {
-	resolved, err := q.shard.ResolveDuplicate(rejected.result, rejected.condition)
+	resolved, err := q.shard.ResolveDuplicate(rejected.result, rejected.condition.getProposed())
+	if err == nil && resolved.ConditionErr != nil {
+		err = q.lookups.findCountryPositions([]*attempt{rejected}, true)
+	}
 	switch {
 	case err != nil:
 		rejected.outcome = api.Outcome_OUTCOME_UNKNOWN

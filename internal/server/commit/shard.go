@@ -1,9 +1,9 @@
 // Package commit is the path of an append through one replica, whether it leads or follows:
 //
 //	handlers   read the requests of streams and Connect calls
+//	lookup     finds the last positions of the keys of conditional entries
 //	queue      holds entries within the node's budget, until package admission lets them pass
 //	check      verifies signatures and authority before anything is written
-//	condition  looks up the keys of conditional entries
 //	receipts   holds applied entries until a majority has signed their head
 //	response   proves them into that head
 package commit
@@ -44,8 +44,11 @@ type Target interface {
 	// through Queue.CompleteBatch or Queue.Complete.
 	Submit(submissions []replica.Submission)
 	// FindLastEvents returns the position of each key's latest event, or 0, in positions from to size, which is the last applied one.
-	// It does not wait for the object store, but fails with ErrLookupPending.
-	FindLastEvents(keyHashes []entry.KeyHash, from uint64) (positions []uint64, size uint64, err error)
+	// Without mayFetch, a key that needs the object store gets UnknownPosition.
+	FindLastEvents(keyHashes []entry.KeyHash, from uint64, mayFetch bool) (positions []uint64, size uint64, err error)
+	// FindPredecessorEvents returns each key's last position in the country's shard that took the port's earlier events, or 0.
+	// The result covers every entry that was acknowledged before the call. It has UnknownPosition only without mayFetch.
+	FindPredecessorEvents(keys [][]byte, mayFetch bool) ([]uint64, error)
 	// MayHaveUnlistedSpellings reports whether the shard has existed at entry.FeatureLevelInitial.
 	MayHaveUnlistedSpellings() bool
 	// ResolveDuplicate turns a rejection into the original receipt if the same entry was saved

@@ -37,9 +37,11 @@ type attempt struct {
 	writer    *writer
 	id        uint64
 	data      []byte
-	condition *replica.Condition
+	condition *requestCondition
 	forPort   entry.ShardName
 	arrivedAt time.Time
+	// heldTime is the wait for lookups, which precedes the queue.
+	heldTime time.Duration
 	// Charge.Bytes is also the attempt's part of the budget.
 	admission.Charge
 	// ticket is nil unless the attempt is the last of its batch.
@@ -79,6 +81,9 @@ type writer struct {
 	admission.Source[*attempt]
 	// admissionFilter belongs to the caller of admit, and queueFilter to Queue.SubmitNextBatch.
 	admissionFilter, queueFilter successorFilter
+	// held is the attempts from the first one whose lookup has not ended. heldMutex is taken before Queue.mutex.
+	heldMutex sync.Mutex
+	held      []*attempt
 
 	mutex sync.Mutex
 	// hasDelivered is signalled when pendingBytes falls.
@@ -136,7 +141,7 @@ func (w *writer) admit(firstID uint64, request requestEntries) (pendingBytes int
 	// Refused attempts are charged too, until their results are encoded.
 	queue.charge(requestBytes)
 	if admittedCount > 0 {
-		queue.enqueue(w, attempts[:admittedCount:admittedCount])
+		queue.lookups.addAttempts(w, attempts[:admittedCount:admittedCount])
 	}
 	if admittedCount < len(attempts) {
 		w.admissionFilter.recordRefusal(attempts[admittedCount].data, now)

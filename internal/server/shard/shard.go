@@ -88,6 +88,8 @@ type Environment struct {
 	CheckNodeSupport func(context.Context, []entry.Node, entry.FeatureLevel) error
 	// FindRunner returns the node's replica of another shard, or nil.
 	FindRunner func(entry.ShardName) *Runner
+	// FindLastEvents is FindConfirmedLastEvents for any shard of the country, whether or not the node has a replica of it.
+	FindLastEvents func(ctx context.Context, shard entry.ShardName, keys [][]byte, mayFetch bool) ([]uint64, error)
 	// GetPeerClient returns the PeerService of another node.
 	GetPeerClient func(entry.Node) apiconnect.PeerServiceClient
 	// FetchInheritance submits a port's planned split if necessary, and returns what the port inherits.

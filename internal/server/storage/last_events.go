@@ -12,8 +12,8 @@ import (
 // ErrIndexing reports that a lookup needs the index, which is being rebuilt.
 var ErrIndexing = errors.New("the index is being rebuilt")
 
-// ErrFetching reports that a lookup has requested a part of the index from the object store. Repeat it shortly.
-var ErrFetching = index.ErrFetching
+// UnknownPosition is the result of PollLastEvents for a key that needs the object store. It exceeds every position.
+const UnknownPosition = index.UnknownPosition
 
 // FindLastEvents returns, for each of keyHashes, the highest position in [from, to] of an accepted
 // event with that key, erased or not, or 0. It reads only the index, and does not wait for its rebuild.
@@ -21,9 +21,14 @@ func (s *ShardStore) FindLastEvents(keyHashes []entry.KeyHash, from, to uint64) 
 	return s.findLastEvents((*index.Index).FindLast, keyHashes, from, to)
 }
 
-// PollLastEvents is FindLastEvents that does not wait for the object store either. It fails with ErrFetching instead.
+// PollLastEvents is FindLastEvents that sends no request to the object store. A key that needs one gets UnknownPosition.
 func (s *ShardStore) PollLastEvents(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
 	return s.findLastEvents((*index.Index).PollLast, keyHashes, from, to)
+}
+
+// AwaitLastEvents is FindLastEvents that fails with ErrObjectStore if a request to the object store takes over a second.
+func (s *ShardStore) AwaitLastEvents(keyHashes []entry.KeyHash, from, to uint64) ([]uint64, error) {
+	return s.findLastEvents((*index.Index).AwaitLast, keyHashes, from, to)
 }
 
 type lastPositionFinder func(_ *index.Index, _ index.Table, terms []index.Term, from, to uint64) ([]uint64, error)

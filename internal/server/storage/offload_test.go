@@ -94,22 +94,24 @@ func TestOutageFailsOnlyLookupsOfStoredPostings(t *testing.T) {
 	f.checkSettled()
 }
 
-func TestPollDoesNotWaitForAHangingStore(t *testing.T) {
+func TestLookupsOfConditionsDoNotHangWithTheStore(t *testing.T) {
 	t.Parallel()
 	f, resumed := newOffloadFixture(t), make(chan struct{})
 	f.bucket.intercept = func(string) error { <-resumed; return nil }
-	var positions []uint64
-	pollOldKey := func() (err error) {
-		positions, err = f.replicas[0].PollLastEvents([]entry.KeyHash{f.oldKeyHash}, 1, f.GetPosition())
-		return err
+	replica, keyHashes := f.replicas[0], []entry.KeyHash{f.oldKeyHash, {1}}
+	if positions := testutil.Must(replica.PollLastEvents(keyHashes, 1, f.GetPosition())); positions[0] != UnknownPosition || positions[1] != 0 {
+		t.Errorf("PollLastEvents returned %v, expected UnknownPosition for the evicted key and 0 for the absent key", positions)
 	}
-	if err := pollOldKey(); !errors.Is(err, ErrFetching) && !errors.Is(err, ErrObjectStore) {
-		t.Errorf("the first lookup returned %v, expected ErrFetching", err)
+	if _, err := replica.AwaitLastEvents(keyHashes, 1, f.GetPosition()); !errors.Is(err, ErrObjectStore) {
+		t.Errorf("AwaitLastEvents returned %v, expected ErrObjectStore", err)
 	}
-	testutil.WaitUntil(t, "the request counts as a failure of the store", func() bool { return errors.Is(pollOldKey(), ErrObjectStore) })
 	close(resumed)
-	if testutil.WaitUntil(t, "the lookup succeeds", func() bool { return pollOldKey() == nil }); positions[0] != f.oldPosition {
-		t.Errorf("the last event is at position %d, expected %d", positions[0], f.oldPosition)
+	testutil.WaitUntil(t, "the lookup succeeds", func() bool {
+		_, err := replica.AwaitLastEvents(keyHashes, 1, f.GetPosition())
+		return err == nil
+	})
+	if positions := testutil.Must(replica.PollLastEvents(keyHashes, 1, f.GetPosition())); positions[0] != f.oldPosition {
+		t.Errorf("the last event is at position %d, expected %d from the cache", positions[0], f.oldPosition)
 	}
 }
 

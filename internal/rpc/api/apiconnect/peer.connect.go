@@ -73,6 +73,9 @@ const (
 	// PeerServiceFetchLoggedEntriesProcedure is the fully-qualified name of the PeerService's
 	// FetchLoggedEntries RPC.
 	PeerServiceFetchLoggedEntriesProcedure = "/chainlog.v1.PeerService/FetchLoggedEntries"
+	// PeerServiceFindLastEventsProcedure is the fully-qualified name of the PeerService's
+	// FindLastEvents RPC.
+	PeerServiceFindLastEventsProcedure = "/chainlog.v1.PeerService/FindLastEvents"
 )
 
 // PeerServiceClient is a client for the chainlog.v1.PeerService service.
@@ -105,6 +108,8 @@ type PeerServiceClient interface {
 	FetchDamagedRegistry(context.Context, *connect.Request[api.FetchDamagedRegistryRequest]) (*connect.Response[api.FetchDamagedRegistryResponse], error)
 	// FetchLoggedEntries returns the entries of a replica's write-ahead log that it has not applied, also those after a gap.
 	FetchLoggedEntries(context.Context, *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error)
+	// FindLastEvents returns the last positions of keys, as a condition counts them, once a majority has confirmed the replica.
+	FindLastEvents(context.Context, *connect.Request[api.FindLastEventsRequest]) (*connect.Response[api.FindLastEventsResponse], error)
 }
 
 // NewPeerServiceClient constructs a client for the chainlog.v1.PeerService service. By default, it
@@ -202,6 +207,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("FetchLoggedEntries")),
 			connect.WithClientOptions(opts...),
 		),
+		findLastEvents: connect.NewClient[api.FindLastEventsRequest, api.FindLastEventsResponse](
+			httpClient,
+			baseURL+PeerServiceFindLastEventsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindLastEvents")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -221,6 +232,7 @@ type peerServiceClient struct {
 	fetchSnapshotFile    *connect.Client[api.FetchSnapshotFileRequest, api.FetchSnapshotFileResponse]
 	fetchDamagedRegistry *connect.Client[api.FetchDamagedRegistryRequest, api.FetchDamagedRegistryResponse]
 	fetchLoggedEntries   *connect.Client[api.FetchLoggedEntriesRequest, api.FetchLoggedEntriesResponse]
+	findLastEvents       *connect.Client[api.FindLastEventsRequest, api.FindLastEventsResponse]
 }
 
 // FetchRecords calls chainlog.v1.PeerService.FetchRecords.
@@ -293,6 +305,11 @@ func (c *peerServiceClient) FetchLoggedEntries(ctx context.Context, req *connect
 	return c.fetchLoggedEntries.CallUnary(ctx, req)
 }
 
+// FindLastEvents calls chainlog.v1.PeerService.FindLastEvents.
+func (c *peerServiceClient) FindLastEvents(ctx context.Context, req *connect.Request[api.FindLastEventsRequest]) (*connect.Response[api.FindLastEventsResponse], error) {
+	return c.findLastEvents.CallUnary(ctx, req)
+}
+
 // PeerServiceHandler is an implementation of the chainlog.v1.PeerService service.
 type PeerServiceHandler interface {
 	// FetchRecords returns consecutive stored records, at least one.
@@ -323,6 +340,8 @@ type PeerServiceHandler interface {
 	FetchDamagedRegistry(context.Context, *connect.Request[api.FetchDamagedRegistryRequest]) (*connect.Response[api.FetchDamagedRegistryResponse], error)
 	// FetchLoggedEntries returns the entries of a replica's write-ahead log that it has not applied, also those after a gap.
 	FetchLoggedEntries(context.Context, *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error)
+	// FindLastEvents returns the last positions of keys, as a condition counts them, once a majority has confirmed the replica.
+	FindLastEvents(context.Context, *connect.Request[api.FindLastEventsRequest]) (*connect.Response[api.FindLastEventsResponse], error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -416,6 +435,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("FetchLoggedEntries")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceFindLastEventsHandler := connect.NewUnaryHandler(
+		PeerServiceFindLastEventsProcedure,
+		svc.FindLastEvents,
+		connect.WithSchema(peerServiceMethods.ByName("FindLastEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/chainlog.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceFetchRecordsProcedure:
@@ -446,6 +471,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceFetchDamagedRegistryHandler.ServeHTTP(w, r)
 		case PeerServiceFetchLoggedEntriesProcedure:
 			peerServiceFetchLoggedEntriesHandler.ServeHTTP(w, r)
+		case PeerServiceFindLastEventsProcedure:
+			peerServiceFindLastEventsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -509,4 +536,8 @@ func (UnimplementedPeerServiceHandler) FetchDamagedRegistry(context.Context, *co
 
 func (UnimplementedPeerServiceHandler) FetchLoggedEntries(context.Context, *connect.Request[api.FetchLoggedEntriesRequest]) (*connect.Response[api.FetchLoggedEntriesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FetchLoggedEntries is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindLastEvents(context.Context, *connect.Request[api.FindLastEventsRequest]) (*connect.Response[api.FindLastEventsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.PeerService.FindLastEvents is not implemented"))
 }

@@ -27,7 +27,7 @@ func TestChunksMatchOneSliceAndLeaveEarlierCopiesUnchanged(t *testing.T) {
 			chunks.removeFirst(count)
 			expected = expected[count:]
 		}
-		if !slices.Equal(slices.Concat(chunks...), expected) || !slices.Equal(slices.Concat(copied...), expectedCopy) {
+		if !slices.Equal(chunks.concatenate(), expected) || !slices.Equal(copied.concatenate(), expectedCopy) {
 			t.Fatalf("step %d: the chunks differ from the expected %d postings, or their copy from %d", step, len(expected), len(expectedCopy))
 		}
 	}

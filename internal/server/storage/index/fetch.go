@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -18,12 +19,12 @@ const (
 	cachedBlockCount = 1024
 	// maxFetchCount bounds a node's concurrent requests for blocks.
 	maxFetchCount = 64
-	// A lookup that does not wait reports a request that is older than slowFetchDelay as a failure of the store.
+	// AwaitLast reports a request that is older than slowFetchDelay as a failure of the store.
 	slowFetchDelay = time.Second
 )
 
-// ErrFetching means that a lookup that does not wait needs a block that is being fetched. Repeat it shortly.
-var ErrFetching = errors.New("a block of the index is being fetched from the object store")
+// errNotCached ends a read of a block that would have to wait for the object store.
+var errNotCached = errors.New("the block of the index is not cached")
 
 // storeError wraps only derived.ErrStore, so that EIO or ENOSPC from a mounted store is not taken for a local fault.
 type storeError struct{ cause error }
@@ -50,6 +51,8 @@ func (f *blockFetch) isDone() bool {
 		return false
 	}
 }
+
+func (f *blockFetch) hasFailed() bool { return f.isDone() && f.err != nil }
 
 // blockCache holds the running and finished fetches of a node, by the hash of their block.
 type blockCache struct {
@@ -85,20 +88,39 @@ func (x *Index) readObject(source run, partHash [16]byte, offset, size uint32, i
 	return data, nil
 }
 
+// findFetch returns the fetch of a block if it is running or has succeeded, and otherwise nil.
+func (c *blockCache) findFetch(reference blockReference) *blockFetch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fetch, isFound := c.fetches.Get(reference.Hash); isFound && !fetch.hasFailed() {
+		return fetch
+	}
+	return nil
+}
+
 // requestBlock returns the fetch of a block, and starts one unless it is running or has succeeded.
 // It returns nil if that needs a slot and none is free.
 func (x *Index) requestBlock(source run, reference blockReference) *blockFetch {
+	if fetch := x.database.blocks.findFetch(reference); fetch != nil {
+		return fetch
+	}
+	select {
+	case x.database.blocks.slots <- struct{}{}:
+		return x.startFetch(source, reference)
+	default:
+		return nil
+	}
+}
+
+// startFetch is requestBlock for a caller that has taken a slot. It frees that slot.
+func (x *Index) startFetch(source run, reference blockReference) *blockFetch {
 	cache := x.database.blocks
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	previous, isFound := cache.fetches.Get(reference.Hash)
-	if isFound && (!previous.isDone() || previous.err == nil) {
+	if isFound && !previous.hasFailed() {
+		<-cache.slots
 		return previous
-	}
-	select {
-	case cache.slots <- struct{}{}:
-	default:
-		return nil
 	}
 	fetch := &blockFetch{startedAt: time.Now(), done: make(chan struct{})}
 	if isFound {
@@ -127,18 +149,34 @@ func (x *Index) waitForBlock(source run, reference blockReference) ([]byte, erro
 	return fetch.data, fetch.err
 }
 
-// pollBlock is the blockReader of a lookup that must not wait.
-func (x *Index) pollBlock(source run, reference blockReference) ([]byte, error) {
-	switch fetch := x.requestBlock(source, reference); {
-	case fetch == nil:
-	case fetch.isDone():
-		return fetch.data, fetch.err
-	case fetch.previousErr != nil:
-		return nil, fetch.previousErr
-	case time.Since(fetch.startedAt) > slowFetchDelay:
-		return nil, x.store.WrapError(source.formatPartName(reference.PartHash), fmt.Errorf("no response within %s", slowFetchDelay))
+// readCachedBlock is the blockReader of a lookup that sends no request.
+func (x *Index) readCachedBlock(_ run, reference blockReference) ([]byte, error) {
+	if fetch := x.database.blocks.findFetch(reference); fetch != nil && fetch.isDone() && fetch.err == nil {
+		return fetch.data, nil
 	}
-	return nil, ErrFetching
+	return nil, errNotCached
+}
+
+// waitBrieflyForBlock is the blockReader of a lookup that waits at most slowFetchDelay for a slot, and as long for a fetch.
+// During an outage of the store, it therefore fails at once for a block whose fetch is already slow.
+func (x *Index) waitBrieflyForBlock(source run, reference blockReference) ([]byte, error) {
+	fetch := x.requestBlock(source, reference)
+	if fetch == nil {
+		select {
+		case x.database.blocks.slots <- struct{}{}:
+			fetch = x.startFetch(source, reference)
+		case <-time.After(slowFetchDelay):
+			return nil, x.store.WrapError(source.formatPartName(reference.PartHash), fmt.Errorf("%d other requests are pending after %s", maxFetchCount, slowFetchDelay))
+		}
+	}
+	select {
+	case <-fetch.done:
+	case <-time.After(slowFetchDelay - time.Since(fetch.startedAt)):
+	}
+	if fetch.isDone() {
+		return fetch.data, fetch.err
+	}
+	return nil, cmp.Or(fetch.previousErr, x.store.WrapError(source.formatPartName(reference.PartHash), fmt.Errorf("no response within %s", slowFetchDelay)))
 }
 
 // newPartReader returns a blockReader for consecutive blocks, which reads whole parts past the cache.
@@ -168,7 +206,7 @@ func (s *snapshot) prefetchBlocks(source run, terms []Term, from, to uint64) {
 	reader := s.newCursor(s.iterator, source)
 	reader.readBlock = func(source run, reference blockReference) ([]byte, error) {
 		s.index.requestBlock(source, reference)
-		return nil, ErrFetching
+		return nil, errNotCached
 	}
 	for _, term := range terms {
 		if mayHaveTerm, _ := reader.mayHaveTerm(term); mayHaveTerm {

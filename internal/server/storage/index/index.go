@@ -236,7 +236,7 @@ func (x *Index) flush(options *pebble.WriteOptions) error {
 	defer writer.batch.Close() //nolint:errcheck // Only releases memory.
 	var flushedCounts [tableCount]int
 	for table := range tableCount {
-		postings := slices.Concat(chunks[table]...)
+		postings := chunks[table].concatenate()
 		flushedCounts[table] = len(postings)
 		if err := errors.Join(writer.writePostings(table, sortPostings(postings)), writer.finishTable(table)); err != nil {
 			return err

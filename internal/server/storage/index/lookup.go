@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 
@@ -107,7 +108,10 @@ func (x *Index) Visit(table Table, terms []Term, from, to uint64, visit func(Pos
 			filter[term.High>>6%1024] |= 1 << (term.High % 64)
 		}
 		for _, chunk := range view.postings {
-			for _, posting := range chunk {
+			if !chunk.mayHaveAny(terms) {
+				continue
+			}
+			for _, posting := range chunk.postings {
 				if posting.High-lowest > highest-lowest || filter[posting.High>>6%1024]&(1<<(posting.High%64)) == 0 || posting.Position < from || posting.Position > to {
 					continue
 				}
@@ -128,15 +132,26 @@ func (x *Index) Visit(table Table, terms []Term, from, to uint64, visit func(Pos
 // FindLast returns, for each of terms, its highest position in [from, to] in table, or 0. terms must
 // be sorted and distinct. It searches the newest postings first.
 func (x *Index) FindLast(table Table, terms []Term, from, to uint64) ([]uint64, error) {
-	positions := make([]uint64, len(terms))
-	return positions, x.readSnapshot(table, to, func(view *snapshot) error { return view.findLast(terms, from, to, positions) })
+	return x.findLastWithReader(x.waitForBlock, table, terms, from, to)
 }
 
-// PollLast is FindLast that does not wait for the object store. It starts the request, and fails with ErrFetching.
+// UnknownPosition is the result of PollLast for a term that needs the object store. It exceeds every position.
+const UnknownPosition = math.MaxUint64
+
+// PollLast is FindLast that sends no request to the object store. A term that needs one gets UnknownPosition.
 func (x *Index) PollLast(table Table, terms []Term, from, to uint64) ([]uint64, error) {
+	return x.findLastWithReader(x.readCachedBlock, table, terms, from, to)
+}
+
+// AwaitLast is FindLast that fails if a request to the object store takes longer than slowFetchDelay.
+func (x *Index) AwaitLast(table Table, terms []Term, from, to uint64) ([]uint64, error) {
+	return x.findLastWithReader(x.waitBrieflyForBlock, table, terms, from, to)
+}
+
+func (x *Index) findLastWithReader(readBlock blockReader, table Table, terms []Term, from, to uint64) ([]uint64, error) {
 	positions := make([]uint64, len(terms))
 	return positions, x.readSnapshot(table, to, func(view *snapshot) error {
-		view.readBlock = x.pollBlock
+		view.readBlock = readBlock
 		return view.findLast(terms, from, to, positions)
 	})
 }
@@ -181,10 +196,11 @@ func (s *snapshot) findLastInRuns(iterator *pebble.Iterator, terms []Term, from,
 				continue
 			}
 			found, err := reader.findPredecessor(Posting{term, min(to, source.Last) + 1})
-			if err != nil {
+			if errors.Is(err, errNotCached) {
+				positions[i] = UnknownPosition
+			} else if err != nil {
 				return err
-			}
-			if found.Term == term && found.Position >= max(from, s.getFirstPosition(source)) {
+			} else if found.Term == term && found.Position >= max(from, s.getFirstPosition(source)) {
 				positions[i] = found.Position
 			}
 		}
@@ -202,8 +218,11 @@ func (s *snapshot) findLastInMemory(terms []Term, from, to uint64, positions []u
 	}
 	missingCount = len(terms)
 	for _, chunk := range slices.Backward(s.postings) {
-		for i := len(chunk) - 1; i >= 0; i-- {
-			posting := &chunk[i]
+		if chunk.postings[0].Position >= from && !chunk.mayHaveAny(terms) {
+			continue
+		}
+		for i := len(chunk.postings) - 1; i >= 0; i-- {
+			posting := &chunk.postings[i]
 			if missingCount == 0 || posting.Position < from {
 				return missingCount
 			}
