@@ -3,6 +3,7 @@ package conditions
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -16,9 +17,18 @@ import (
 func BenchmarkAppend(b *testing.B) {
 	const writerCount, keysPerWriter = 16, 8192
 	payload := []byte(harness.GenerateRandomText(100))
-	for _, mode := range []string{"unconditional", "recent", "absent", "failing"} {
+	for _, mode := range []string{"unconditional", "recent", "absent", "failing", "split-recent", "split-absent"} {
 		b.Run(mode, func(b *testing.B) {
-			cluster := harness.StartCluster(b, devcluster.Options{})
+			mode, isSplit := strings.CutPrefix(mode, "split-")
+			options := devcluster.Options{}
+			if isSplit {
+				options.Shards = []entry.ShardName{"nl"}
+			}
+			cluster := harness.StartCluster(b, options)
+			if isSplit {
+				cluster.MustRun(harness.FormatEvents("earlier", 10000), "append", "nl")
+				cluster.MustRun("", "shard", "create", shard)
+			}
 			var writers []*client.Writer
 			for range writerCount {
 				writers = append(writers, newWriter(b, cluster))
