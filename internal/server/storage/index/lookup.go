@@ -196,11 +196,12 @@ func (s *snapshot) findLastInRuns(iterator *pebble.Iterator, terms []Term, from,
 				continue
 			}
 			found, err := reader.findPredecessor(Posting{term, min(to, source.Last) + 1})
-			if errors.Is(err, errNotCached) {
+			switch {
+			case errors.Is(err, errNotCached):
 				positions[i] = UnknownPosition
-			} else if err != nil {
+			case err != nil:
 				return err
-			} else if found.Term == term && found.Position >= max(from, s.getFirstPosition(source)) {
+			case found.Term == term && found.Position >= max(from, s.getFirstPosition(source)):
 				positions[i] = found.Position
 			}
 		}
