@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,13 +48,10 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
 
 // proxyHandler answers the requests of the proxy command.
 type proxyHandler struct {
-	app      *application
-	appender *proxy.Appender
-	cursors  *proxy.CursorStore
-
-	viewMutex        sync.Mutex // guards the fields below
-	viewClient       *viewservice.Client
-	viewClientExpiry time.Time
+	app        *application
+	appender   *proxy.Appender
+	cursors    *proxy.CursorStore
+	viewClient *viewservice.Client
 }
 
 func (app *application) runProxy(ctx context.Context, listenAddress, stateDirectory string) error {
@@ -85,7 +81,7 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 	if err := app.printReady(); err != nil {
 		return err
 	}
-	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: cursors})
+	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: cursors, viewClient: app.newViewClient()})
 }
 
 // holdCommands answer a POST with their JSON output, as the command of a readRoute does.

@@ -14,11 +14,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/proxy"
-	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
-
-// viewClientLifetime bounds how long the proxy trusts a view whose key has lost its grant.
-const viewClientLifetime = 10 * time.Second
 
 // readRoute answers a request with the JSON output of a command.
 type readRoute struct {
@@ -56,19 +52,10 @@ func parseProxyQuery(request *http.Request, required, optional []string) (url.Va
 	return query, nil
 }
 
-func (h *proxyHandler) getViewClient() *viewservice.Client {
-	h.viewMutex.Lock()
-	defer h.viewMutex.Unlock()
-	if now := time.Now(); now.After(h.viewClientExpiry) {
-		h.viewClient, h.viewClientExpiry = h.app.newViewClient(), now.Add(viewClientLifetime)
-	}
-	return h.viewClient
-}
-
 func (h *proxyHandler) serveRead(writer http.ResponseWriter, request *http.Request, route readRoute) {
 	body := &responseStream{writer: writer}
 	app := &application{
-		configFlag: h.app.configFlag, timeout: h.app.timeout, isJSON: true, logClient: h.app.logClient, sharedViewClient: h.getViewClient(),
+		configFlag: h.app.configFlag, timeout: h.app.timeout, isJSON: true, logClient: h.app.logClient, sharedViewClient: h.viewClient,
 		stdout: bufio.NewWriter(body), stderr: noticeWriter(writer.Header()), proxyCursors: h.cursors,
 	}
 	err := route.runCommand(app, request, body)

@@ -82,16 +82,8 @@ func (app *application) newShipmentReader(command *cobra.Command, patterns strin
 
 // newReaderOfShards is newShipmentReader for the results of resolveReadShards. key is that of custody.AssignMinPosition.
 func (app *application) newReaderOfShards(command *cobra.Command, named, covered []entry.ShardName, key string) (*custody.Reader, error) {
-	source := viewservice.Source{Client: app.newViewClient(), Addresses: map[entry.ShardName][]string{}, History: newHistoryCheck(command)}
-	reader := &custody.Reader{Source: source, Log: app.logClient, Timeout: source.Client.Timeout, RequiresCurrentRows: !command.Flags().Changed("min-position")}
-	for _, shard := range covered {
-		query, err := app.newViewQuery(command, shard)
-		if err != nil {
-			return nil, err
-		}
-		source.Addresses[shard], reader.Queries = query.Addresses, append(reader.Queries, custody.Query{Shard: shard, MinPosition: query.MinPosition})
-	}
-	return reader, reader.PrepareQueries(command.Context(), len(named), key)
+	options := viewservice.ReaderOptions{Shards: covered, NamedCount: len(named), Key: key, RequiresCurrentRows: !command.Flags().Changed("min-position")}
+	return app.newViewClient().NewReader(command.Context(), options, func(shard entry.ShardName) (viewservice.Query, error) { return app.newViewQuery(command, shard) })
 }
 
 // answerPositions are the positions that an answer reflects. Position is that of the first shard.

@@ -92,6 +92,7 @@ func startInterceptedReader(t *testing.T, cluster *fakecluster.Cluster, otherLog
 			},
 		}))
 		t.Cleanup(func() { _ = v.Close() })
+		testutil.RequireNoError(t, v.WaitUntilReady(t.Context())) // A starting view would refuse the intercepted call.
 		source.Addresses[shard] = []string{listener.Addr().String()}
 		reader.Queries = append(reader.Queries, custody.Query{Shard: shard, MinPosition: log.GetPosition()})
 	}

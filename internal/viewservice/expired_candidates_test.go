@@ -33,7 +33,7 @@ func TestExpiredCandidatesNeedThePermissionInEveryShard(t *testing.T) {
 	if err != nil || len(candidates.Positions) != 2 || !slices.Equal(candidates.Keys, []string{"container"}) {
 		t.Errorf("ListExpiredCandidates = %+v, %v; expected two positions and container", candidates, err)
 	}
-	service := (&Client{Log: cluster.NewClient(reader.Signers[0]), Timeout: time.Minute}).getService(addresses[0], "nl/rtm")
+	service := (&Client{Log: cluster.NewClient(reader.Signers[0]), Timeout: time.Minute}).getConnection(addresses[0], Query{Shard: "nl/rtm"}).service
 	for otherShard, expected := range map[string]entry.Code{"nl/ams": entry.CodePermissionDenied, "nl/rtm": entry.CodeInvalidArgument, "nl/vli": entry.CodeUnknownShard} {
 		_, err := service.ListExpiredCandidates(t.Context(), connect.NewRequest(&api.ListExpiredCandidatesRequest{Queries: []*api.ViewQuery{{Shard: "nl/rtm"}, {Shard: otherShard}}, Party: "carrier"}))
 		testutil.RequireCode(t, err, expected)

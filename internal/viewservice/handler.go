@@ -86,7 +86,14 @@ func serveAtPosition[Response any](ctx context.Context, h handler, query *api.Vi
 	}
 	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(min(time.Duration(query.GetWaitMs())*time.Millisecond, maxWait), view.DefaultReadTimeout))
 	defer cancel()
+	// findPosition waits for a view that serves no position.
+	if err := h.checkCurrent(query, shard, 0); err != nil {
+		return nil, err
+	}
 	position, err := findPosition(waitContext, shard)
+	if err == nil {
+		err = h.checkCurrent(query, shard, position)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +129,13 @@ func serveAtPosition[Response any](ctx context.Context, h handler, query *api.Vi
 	result.Header().Set(epochHeader, strconv.FormatUint(epochNumber, 10))
 	result.Header().Set(versionHeader, strconv.Itoa(custody.Version))
 	return result, nil
+}
+
+func (h handler) checkCurrent(query *api.ViewQuery, shard entry.ShardName, position uint64) error {
+	if !query.GetOnlyIfCurrent() {
+		return nil
+	}
+	return h.view.CheckCurrent(shard, position)
 }
 
 // readCoveredShards calls read, whose answer also covers the predecessor of shard, between two checks of the caller's permission there.

@@ -33,6 +33,9 @@ func startLoadBalancer(t *testing.T, backends []string) (address string) {
 			caller, err := listener.Accept()
 			if err != nil {
 				return
+			} else if len(backends) == 0 {
+				caller.Close()
+				continue
 			}
 			backend := testutil.Must(net.Dial("tcp", backends[index%len(backends)]))
 			go copyAndClose(caller, backend)
@@ -71,4 +74,29 @@ func TestEachConnectionToOneAddressIsAuthorized(t *testing.T) {
 	// Only the first view may read the other shard.
 	testutil.RequireNoError(t, getShipment(otherLog.Name))
 	testutil.RequireCode(t, getShipment(otherLog.Name), entry.CodePermissionDenied)
+}
+
+func TestReadPassesADeadAndAStartingViewBehindOneAddress(t *testing.T) {
+	cluster := fakecluster.Start(t, 3)
+	logClient := cluster.NewClient(cluster.Country.AdminSigner)
+	startView := func(options view.Options) string {
+		options.Logger, options.Listener = slog.New(slog.DiscardHandler), testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+		options.NewHandler = func(v *view.View) http.Handler { return NewHandler(logClient, v) }
+		v := testutil.Must(view.Open(t.Context(), logClient, custody.NewDefinition(), []entry.ShardName{fakecluster.Shard}, options))
+		t.Cleanup(func() { _ = v.Close() })
+		return options.Listener.Addr().String()
+	}
+	for range 3 {
+		cluster.Log.AddWriter("writer", entry.PermissionAppend)
+	}
+	// Without a snapshot, the second view waits for good. A load balancer without backends closes each connection.
+	current, starting, dead := startView(view.Options{}), startView(view.Options{MaxReplayLength: 1}), startLoadBalancer(t, nil)
+	for _, first := range []string{dead, starting} {
+		query := Query{Addresses: []string{startLoadBalancer(t, []string{first, current})}, Shard: fakecluster.Shard}
+		_, err := CallViews(t.Context(), &Client{Log: logClient, Timeout: time.Minute}, query,
+			func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetShipmentResponse], error) {
+				return service.GetShipment(ctx, connect.NewRequest(&api.GetShipmentRequest{Query: query, Key: "container"}))
+			})
+		testutil.RequireNoError(t, err)
+	}
 }

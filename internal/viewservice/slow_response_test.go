@@ -31,7 +31,7 @@ func TestTimeoutEndsOnlyAStalledResponse(t *testing.T) {
 					}
 				}
 			}), nil)
-			views.services.Store(newServiceKey(target.Address, ""), transport.NewViewClient(transport.NewHTTPClient(nil, target), target.GetURL()))
+			storeService(views, target.Address, "", transport.NewViewClient(transport.NewHTTPClient(nil, target), target.GetURL()))
 			_, err := CallViews(t.Context(), views, Query{Addresses: []string{target.Address}},
 				func(ctx context.Context, service apiconnect.ViewServiceClient, _ *api.ViewQuery) (*connect.Response[api.ListHoldingsResponse], error) {
 					return service.ListHoldings(ctx, connect.NewRequest(&api.ListHoldingsRequest{}))

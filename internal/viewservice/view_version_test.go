@@ -30,8 +30,8 @@ func (s versionedService) GetRows(context.Context, *connect.Request[api.GetRowsR
 func TestReadRowsSkipsAViewOfAnotherCustodyVersion(t *testing.T) {
 	const shard = "nl/rtm"
 	views := &Client{Timeout: time.Minute}
-	views.services.Store(newServiceKey("earlier", shard), versionedService{version: custody.Version - 1})
-	views.services.Store(newServiceKey("current", shard), versionedService{version: custody.Version})
+	storeService(views, "earlier", shard, versionedService{version: custody.Version - 1})
+	storeService(views, "current", shard, versionedService{version: custody.Version})
 	readRows := func(addresses ...string) error {
 		_, err := Source{Client: views, Addresses: map[entry.ShardName][]string{shard: addresses}}.ReadRows(t.Context(), &custody.Query{Shard: shard}, []string{"box"}, false, false)
 		return err
@@ -66,7 +66,7 @@ func TestListsSkipViewsOfOtherCustodyVersions(t *testing.T) {
 	const shard = "nl/rtm"
 	views := &Client{Timeout: time.Minute}
 	for address, version := range map[string]uint32{"earlier": custody.Version - 1, "current": custody.Version, "later": custody.Version + 1} {
-		views.services.Store(newServiceKey(address, shard), versionedService{version: version})
+		storeService(views, address, shard, versionedService{version: version})
 	}
 	for name, testCase := range map[string]struct {
 		listKeys func(Source) ([]string, error)

@@ -23,10 +23,12 @@ const (
 
 // ViewQuery is the part that all reads share.
 type ViewQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	MinPosition   uint64                 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	MinPosition uint64                 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	WaitMs      uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// A view that lacks min_position, and is starting, stale or far behind, refuses at once. Ask another view then.
+	OnlyIfCurrent bool `protobuf:"varint,4,opt,name=only_if_current,json=onlyIfCurrent,proto3" json:"only_if_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *ViewQuery) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *ViewQuery) GetOnlyIfCurrent() bool {
+	if x != nil {
+		return x.OnlyIfCurrent
+	}
+	return false
 }
 
 type GetShipmentRequest struct {
@@ -1360,11 +1369,12 @@ var File_chainlog_v1_view_proto protoreflect.FileDescriptor
 
 const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\n" +
-	"\x16chainlog/v1/view.proto\x12\vchainlog.v1\"]\n" +
+	"\x16chainlog/v1/view.proto\x12\vchainlog.v1\"\x85\x01\n" +
 	"\tViewQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"T\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12&\n" +
+	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"T\n" +
 	"\x12GetShipmentRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"d\n" +

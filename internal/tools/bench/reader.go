@@ -26,6 +26,9 @@ import (
 // ports, and workers share nothing but the cluster.
 const subjectPortSeparator = " on port "
 
+// viewsPerReader is the most views that a reader's configuration lists.
+const viewsPerReader = 3
+
 // isReader reports whether a connection reads its own events from a view.
 func (p *Plan) isReader(shardIndex, connectionIndex int) bool {
 	for _, shard := range p.Shards[:shardIndex] {
@@ -57,14 +60,14 @@ func (p *Plan) selectReadView(shardIndex, connectionIndex int) (viewIndex int, h
 	return viewIndex, cmp.Or(host, loopbackHost)
 }
 
-// reader reads one writer's events from one view, under the writer's key.
+// reader reads one writer's events from a few views, under the writer's key.
 type reader struct {
 	connectionIndex int
 	views           viewservice.Client
-	// viewAddress is final once connected is closed.
-	viewAddress string
-	connected   chan struct{}
-	entryCount  atomic.Uint64
+	// viewAddresses is final once connected is closed.
+	viewAddresses []string
+	connected     chan struct{}
+	entryCount    atomic.Uint64
 }
 
 // readerGroup runs the readers of one writer task.
@@ -86,7 +89,7 @@ func (g *readerGroup) addReader(connectionIndex int, keyClient *client.Client) *
 
 func (g *readerGroup) getShardName() entry.ShardName { return g.plan.Shards[g.shardIndex].Name }
 
-// connectReaders returns once each reader's view has answered it.
+// connectReaders returns once a view of each reader has answered it.
 func (g *readerGroup) connectReaders(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, g.plan.Duration+g.plan.Timeout-g.clock.getElapsed())
 	defer cancel()
@@ -97,19 +100,33 @@ func (g *readerGroup) connectReaders(ctx context.Context) error {
 }
 
 func (g *readerGroup) connectReader(ctx context.Context, reader *reader) error {
-	viewIndex, host := g.plan.selectReadView(g.shardIndex, reader.connectionIndex)
-	grants, err := g.client.ListGrants(ctx, g.getShardName(), g.plan.deriveSigner(RoleView, g.shardIndex, viewIndex).GetPublicKey())
-	if len(grants) == 0 {
-		return cmp.Or(err, fmt.Errorf("view %d of %s has no grant; see the output of host %s", viewIndex, g.getShardName(), host))
+	reader.viewAddresses = nil
+	connectionCount := g.plan.Shards[g.shardIndex].Connections
+	for index := range viewsPerReader {
+		address, err := g.findViewAddress(ctx, (reader.connectionIndex+index*connectionCount/viewsPerReader)%connectionCount)
+		if err != nil {
+			return err
+		} else if !slices.Contains(reader.viewAddresses, address) {
+			reader.viewAddresses = append(reader.viewAddresses, address)
+		}
 	}
-	_, port, _ := strings.Cut(grants[0].Subject, subjectPortSeparator)
-	reader.viewAddress = net.JoinHostPort(host, port)
-	_, err = g.getShipment(ctx, reader, g.plan.getKey(0), 0)
+	_, err := g.getShipment(ctx, reader, g.plan.getKey(0), 0)
 	return err
 }
 
+// findViewAddress returns the address of the view that selectReadView gives connectionIndex.
+func (g *readerGroup) findViewAddress(ctx context.Context, connectionIndex int) (string, error) {
+	viewIndex, host := g.plan.selectReadView(g.shardIndex, connectionIndex)
+	grants, err := g.client.ListGrants(ctx, g.getShardName(), g.plan.deriveSigner(RoleView, g.shardIndex, viewIndex).GetPublicKey())
+	if len(grants) == 0 {
+		return "", cmp.Or(err, fmt.Errorf("view %d of %s has no grant; see the output of host %s", viewIndex, g.getShardName(), host))
+	}
+	_, port, _ := strings.Cut(grants[0].Subject, subjectPortSeparator)
+	return net.JoinHostPort(host, port), nil
+}
+
 func (g *readerGroup) getShipment(ctx context.Context, reader *reader, key []byte, minPosition uint64) (*api.GetShipmentResponse, error) {
-	query := viewservice.Query{Addresses: []string{reader.viewAddress}, Shard: g.getShardName(), MinPosition: minPosition}
+	query := viewservice.Query{Addresses: reader.viewAddresses, Shard: g.getShardName(), MinPosition: minPosition}
 	return viewservice.CallViews(ctx, &reader.views, query,
 		func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetShipmentResponse], error) {
 			return service.GetShipment(ctx, connect.NewRequest(&api.GetShipmentRequest{Query: query, Key: string(key)}))

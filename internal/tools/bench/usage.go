@@ -154,7 +154,10 @@ func readSystemCounters(files procfs.FS, cores []int) (systemCounters, error) {
 		return counters, err
 	}
 	delete(links, "lo")
-	counters.ReceivedBytes, counters.SentBytes = float64(links.Total().RxBytes), float64(links.Total().TxBytes)
+	// A sum would count each packet again on every tunnel, bond or VLAN that carries it.
+	for _, link := range links {
+		counters.ReceivedBytes, counters.SentBytes = max(counters.ReceivedBytes, float64(link.RxBytes)), max(counters.SentBytes, float64(link.TxBytes))
+	}
 	// A container may hide the disks.
 	if devices, err := blockdevice.NewDefaultFS(); err == nil {
 		disks, _ := devices.ProcDiskstats()
