@@ -52,7 +52,7 @@ type Deletion struct {
 	Index int
 }
 
-// AnyIndex is the Deletion.Index of the erasure of a whole key.
+// AnyIndex is the Deletion.Index of the erasure of all of a key's events in a range.
 const AnyIndex = -1
 
 // ReadBatches yields a shard's changes after a cursor, verified like the records of a client.Consumer, and then waits for more.
@@ -134,8 +134,8 @@ func (b *Batch) addEvents(record *client.Record) (citedPosition uint64) {
 
 func (b *Batch) addTombstone(record *client.Record) {
 	for _, target := range record.Entry.Tombstone.Targets {
-		if target.Position == 0 {
-			b.Deletions = append(b.Deletions, Deletion{target.KeyHash, entry.GenesisPosition, record.Position - 1, AnyIndex})
+		if target.Position == 0 || target.IsBounded() {
+			b.Deletions = append(b.Deletions, Deletion{target.KeyHash, entry.GenesisPosition, target.GetLastPosition(record.Position), AnyIndex})
 		} else if target.Position < record.Position {
 			b.Deletions = append(b.Deletions, Deletion{target.KeyHash, target.Position, target.Position, target.Index})
 		}

@@ -52,6 +52,10 @@ func TestCopyHasTheEventsThatAreNotErased(t *testing.T) {
 			var resumed tableCopy
 			for _, draw := range rapid.SliceOfN(rapid.IntRange(0, 1<<20), 30, 30).Example(seed) {
 				switch key := fmt.Sprint("k", draw/8%3); {
+				case draw%8 == 0 && draw/8%2 == 0:
+					bound := max(cluster.Log.GetPosition(), 4) - 3
+					admin.EraseThrough(key, bound, draw/16%2 == 0)
+					expected = slices.DeleteFunc(expected, func(event modelEvent) bool { return event.key == key && event.position <= bound })
 				case draw%8 == 0:
 					admin.EraseKey(key)
 					expected = slices.DeleteFunc(expected, func(event modelEvent) bool { return event.key == key })

@@ -94,15 +94,18 @@ func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, 
 	var openNames []string
 	grants := GrantCache{holdRule: holdRuleCache{allowsIncomplete: bound.AllowIncomplete}}
 	isOverflow, getName := map[entry.Target]bool{}, func(name string) string { return name }
-	for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: []entry.KeyHash{keyHash}, To: bound.To, AllowIncomplete: bound.AllowIncomplete}) {
+	query := Query{keyHashes: []entry.KeyHash{keyHash}, To: bound.To, AllowIncomplete: bound.AllowIncomplete}
+	erasedThrough, err := findKeyBound(ctx, c, shard, keyHash, query)
+	if err != nil {
+		return nil, err
+	}
+	query.From = erasedThrough + 1
+	for record, err := range c.FindRecords(ctx, shard, query) {
 		if err == nil {
 			err = grants.setHoldPermission(ctx, c, shard, &record)
 		}
 		if err != nil {
 			return nil, err
-		}
-		if tombstone := record.Entry.Tombstone; tombstone != nil && slices.Contains(tombstone.Targets, entry.Target{KeyHash: keyHash}) {
-			openNames = nil
 		}
 		for index, event := range record.Entry.Events {
 			if name, change := holdtype.ParseEffect(event.Type, record.LacksHoldPermission); event.KeyHash == keyHash {
@@ -113,6 +116,18 @@ func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, 
 		}
 	}
 	return isOverflow, nil
+}
+
+// findKeyBound returns the last position up to which a tombstone of query erases the whole key with keyHash, or 0.
+func findKeyBound(ctx context.Context, c *Client, shard entry.ShardName, keyHash entry.KeyHash, query Query) (bound uint64, _ error) {
+	for record, err := range c.FindRecords(ctx, shard, query) {
+		if err != nil {
+			return 0, err
+		} else if record.Entry.Tombstone != nil {
+			bound = max(bound, record.Entry.Tombstone.GetKeyBound(record.Position, keyHash))
+		}
+	}
+	return bound, nil
 }
 
 // listReleasedCutoffs returns those of cutoffs whose port has a release of hold within bounds.

@@ -85,6 +85,16 @@ func (t *Tombstone) ErasesKey(target Target) bool {
 	return target.Position == 0 || target.IsBounded() && !t.HasLinks
 }
 
+// GetKeyBound returns the last position up to which the tombstone at position erases the whole key with keyHash, or 0.
+func (t *Tombstone) GetKeyBound(position uint64, keyHash KeyHash) (bound uint64) {
+	for _, target := range t.Targets {
+		if target.KeyHash == keyHash && t.ErasesKey(target) {
+			bound = max(bound, target.GetLastPosition(position))
+		}
+	}
+	return bound
+}
+
 // GetBound returns the Position of the tombstone's bounded targets, or 0 if it has none.
 func (t *Tombstone) GetBound() uint64 {
 	if index := slices.IndexFunc(t.Targets, Target.IsBounded); index >= 0 {

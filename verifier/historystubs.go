@@ -4,23 +4,22 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/erasureindex"
 )
 
 // stubRule determines the erased_by of every event in a HistoryFile, so that a prover can neither
 // withhold the keys' content nor disclose erased content or another key's.
 type stubRule struct {
-	file *HistoryFile
-	// tombstonePositions holds, in ascending order, the tombstones that have each target.
-	tombstonePositions map[entry.Target][]uint64
+	file    *HistoryFile
+	targets *erasureindex.Index
 }
 
-func (f *HistoryFile) newStubRule() stubRule { return stubRule{f, map[entry.Target][]uint64{}} }
+func (f *HistoryFile) newStubRule() stubRule { return stubRule{f, new(erasureindex.Index)} }
 
-// addTombstone must be called in ascending order of position.
 func (r stubRule) addTombstone(position uint64, tombstone *entry.Tombstone) {
 	for _, target := range tombstone.Targets {
 		if r.file.HasKey(target.KeyHash) {
-			r.tombstonePositions[target] = append(r.tombstonePositions[target], position)
+			r.targets.AddTargets(position, target)
 		}
 	}
 }
@@ -28,13 +27,7 @@ func (r stubRule) addTombstone(position uint64, tombstone *entry.Tombstone) {
 // getErasedBy returns the first tombstone that covers an event of the file's keys, 0 if the event
 // must have its body, or position if its content is omitted.
 func (r stubRule) getErasedBy(position uint64, index int, keyHash entry.KeyHash) uint64 {
-	var first uint64
-	for _, target := range []entry.Target{{KeyHash: keyHash}, {KeyHash: keyHash, Position: position, Index: index}} {
-		positions := r.tombstonePositions[target]
-		if i, _ := slices.BinarySearch(positions, position+1); i < len(positions) && (first == 0 || positions[i] < first) {
-			first = positions[i]
-		}
-	}
+	first := r.targets.FindTombstone(position, index, keyHash)
 	if first == 0 && (!r.file.HasKey(keyHash) || r.file.Keys[0].Key == nil) {
 		return position
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/audit/audittest"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -168,23 +167,7 @@ func TestHoldRuleVectorsAreFrozen(t *testing.T) {
 	for _, log := range []*logtest.Log{f.country.Country.Registry, f.country, f.port, f.newShard} {
 		vectors.Logs = append(vectors.Logs, buildLogVector(log))
 	}
-	for _, vector := range vectors.Malformed {
-		if _, err := entry.Decode(vector.Entry); entry.GetCode(err) != entry.CodeMalformedEntry {
-			t.Errorf("Decode of %s returned %v", vector.Description, err)
-		}
-	}
-	for _, vector := range vectors.Files {
-		var err error
-		switch file := vector.File.(type) {
-		case *verifier.ProofFile:
-			_, err = file.Verify(audittest.NewTrust(f.country))
-		case *verifier.HistoryFile:
-			_, err = file.Verify(audittest.NewTrust(f.country))
-		}
-		if (err == nil) != vector.Valid {
-			t.Errorf("Verify of %s returned %v, expected a valid file: %t", vector.Description, err, vector.Valid)
-		}
-	}
+	checkVectors(t, f.country, vectors.Malformed, vectors.Files)
 	built := append(testutil.Must(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *shouldWriteVectors {
 		testutil.RequireNoError(t, os.WriteFile(holdRuleVectorsPath, built, 0o644))

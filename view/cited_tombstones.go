@@ -75,7 +75,7 @@ func (c *citedTombstones) isCovered(row *snapshot.Row) bool {
 	targets, _ := value.([]entry.Target)
 	index, _ := slices.BinarySearchFunc(targets, row.KeyHash, compareTargetKey)
 	for ; index < len(targets) && targets[index].KeyHash == row.KeyHash; index++ {
-		if row.IsMatchedBy(row.ErasedBy, targets[index].Position) {
+		if row.IsMatchedBy(row.ErasedBy, targets[index]) {
 			return true
 		}
 	}

@@ -154,6 +154,10 @@ func (d *Definition) validateFields() error {
 	return nil
 }
 
+func (d *Definition) ignoresEvent(event *entry.Event) bool {
+	return !d.ReduceLinks && event.Type == entry.LinkType
+}
+
 func (d *Definition) hasExpiry() bool { return len(d.Expiry) != 0 || d.GetRetention != nil }
 
 // getExpiry returns the expiry of a row with state, whose latest event has the given

@@ -221,9 +221,10 @@ func (m *equivalenceMachine) appendTombstone(t *rapid.T) {
 		t.Skip("no event to erase")
 	}
 	targets := make([]entry.Target, rapid.IntRange(1, 3).Draw(t, "targetCount"))
+	bound, hasLinks := rapid.SampledFrom(m.allEvents).Draw(t, "bound").event.Position+rapid.Uint64Range(0, 2).Draw(t, "boundOffset"), rapid.Bool().Draw(t, "hasLinks")
 	for index := range targets {
 		erased := rapid.SampledFrom(m.allEvents).Draw(t, "event")
-		key, scope := erased.key, rapid.SampledFrom([]string{"event", "event", "event", "other key", "whole key"}).Draw(t, "scope")
+		key, scope := erased.key, rapid.SampledFrom([]string{"event", "event", "event", "other key", "whole key", "bounded", "bounded"}).Draw(t, "scope")
 		if scope == "other key" {
 			key = rapid.SampledFrom(modelKeys).Draw(t, "key")
 		}
@@ -232,10 +233,17 @@ func (m *equivalenceMachine) appendTombstone(t *rapid.T) {
 			m.dropKey(key)
 			continue
 		}
+		if scope == "bounded" {
+			targets[index].Position, targets[index].Index = bound, entry.BoundedIndex
+			for _, live := range m.liveEvents {
+				live.isErased = live.isErased || live.key == key && live.event.Position <= bound
+			}
+			continue
+		}
 		targets[index].Position, targets[index].Index = erased.event.Position, erased.event.Index
 		erased.isErased = erased.isErased || key == erased.key
 	}
-	m.recordModel(m.admin.Append(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets}}))
+	m.recordModel(m.admin.Append(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: targets, HasLinks: hasLinks}}))
 }
 
 func (m *equivalenceMachine) appendCheckpoint(t *rapid.T) {

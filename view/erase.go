@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -9,6 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowstore"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
 
@@ -16,36 +18,47 @@ import (
 const maxConcurrentRebuilds = 8
 
 // applyTombstone stages the removal of every row that the tombstone matches, or starts its rebuild.
-func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *entry.Tombstone) {
-	eventTargets := map[entry.KeyHash][]entry.Target{}
-	for _, target := range tombstone.Targets {
-		if target.Position == 0 {
+func (t *table) applyTombstone(ctx context.Context, position uint64, tombstone *entry.Entry) {
+	var row snapshot.Row
+	targetsByKey := map[entry.KeyHash][]entry.Target{}
+	for _, target := range tombstone.Tombstone.Targets {
+		if target.Position == 0 || tombstone.Tombstone.ErasesKey(target) && t.store.GetRow(target.KeyHash, &row) && row.LastPosition <= target.Position {
 			t.store.StageDeletion(target.KeyHash)
 			t.endRebuild(target.KeyHash)
 		} else {
-			eventTargets[target.KeyHash] = append(eventTargets[target.KeyHash], target)
+			targetsByKey[target.KeyHash] = append(targetsByKey[target.KeyHash], target)
 		}
 	}
-	for keyHash, targets := range eventTargets {
-		var row snapshot.Row
+	for keyHash, targets := range targetsByKey {
 		if !t.store.GetRow(keyHash, &row) {
 			continue
 		}
-		rebuild := &rowRebuild{table: t, position: position, targets: targets, expected: row}
-		matches := t.builder.addTombstone(&rebuild.expected, position, targets)
+		part := &entry.Entry{Grant: tombstone.Grant, Tombstone: &entry.Tombstone{Targets: targets, HasLinks: tombstone.Tombstone.HasLinks}}
+		rebuild := &rowRebuild{table: t, position: position, tombstone: part, lastPosition: row.LastPosition, expected: row, erased: new(rowErasures)}
+		matches := t.builder.addTombstone(&rebuild.expected, position, part)
 		if matches == nil {
 			continue
 		}
-		if !row.IsStub() && t.rebuilds.rows[keyHash] == nil && !slices.ContainsFunc(matches, func(address eventAddress) bool { return !t.stubs.isOmitted(address) }) {
+		if !row.IsStub() && t.rebuilds.rows[keyHash] == nil && isStateFinal(part, matches, t.stubs.isOmitted) {
 			t.store.StageRow(&rebuild.expected, 0)
 			continue
 		}
-		rebuild.lastPosition, rebuild.erased = row.LastPosition, map[eventAddress]bool{}
-		rebuild.addErased(matches)
+		if !row.IsStub() && slices.ContainsFunc(matches, part.Tombstone.ErasesKey) {
+			// The old state would give later events a wrong deadline. A stub gets a lower bound instead.
+			rowstore.ConvertToStub(&rebuild.expected)
+		}
+		rebuild.erased.addTombstone(position, part, matches)
 		t.stubs.forgetKey(keyHash)
 		t.startRebuild(ctx, rebuild)
 	}
 	t.builder.clearBuffers()
+}
+
+// isStateFinal reports whether matches of tombstone change nothing in a state that has omitted the bodies for which isOmitted holds.
+func isStateFinal(tombstone *entry.Entry, matches []entry.Target, isOmitted func(eventAddress) bool) bool {
+	return !tombstone.Tombstone.HasLinks && !slices.ContainsFunc(matches, func(target entry.Target) bool {
+		return target.IsBounded() || !isOmitted(eventAddress{target.KeyHash, target.Position, target.Index})
+	})
 }
 
 // rebuildExpiringStubs replaces each of changedStubs that a checkpoint with the given timestamp may
@@ -80,7 +93,7 @@ func (t *table) rebuildExpiringStubs(ctx context.Context, timestamp int64) error
 // newRowRebuild returns the rebuild of row as of the table's position.
 func (t *table) newRowRebuild(row snapshot.Row, stubs *stubTracker) *rowRebuild {
 	row.Key, row.State = nil, nil
-	return &rowRebuild{table: t, stubs: stubs, position: t.position, lastPosition: row.LastPosition, expected: row, erased: map[eventAddress]bool{}}
+	return &rowRebuild{table: t, stubs: stubs, position: t.position, lastPosition: row.LastPosition, expected: row, erased: new(rowErasures)}
 }
 
 // rowRebuild computes a row again from its key's history, without the erased
@@ -92,29 +105,25 @@ type rowRebuild struct {
 	stubs *stubTracker
 	// base, if not nil, is the result for the start of the history, which this rebuild continues.
 	base *rowRebuild
-	// position and targets are those of the tombstone being applied, or else the table's position and nil.
-	position uint64
-	targets  []entry.Target
+	// position and tombstone, with only the row's targets, are those being applied, or else the table's position and nil.
+	position  uint64
+	tombstone *entry.Entry
 	// lastPosition is the row's LastPosition before the tombstone.
 	lastPosition uint64
 	// expected has the row's permanent fields after the tombstone.
 	expected snapshot.Row
 	// erased holds the targets of the history's tombstones that are known so far.
-	erased map[eventAddress]bool
+	erased *rowErasures
 	// onUnavailable, if not nil, receives the error of each read of the history that gets no answer. The source retries it.
 	onUnavailable func(error)
 
 	row snapshot.Row
 	// wholeHistory is nil unless row has restarted. It has the permanent fields of a row that has not.
 	wholeHistory *snapshot.Row
+	// remainders has one element for each of erased.keyErasures that row has not reached.
+	remainders []*rowRemainder
 	// laterStubs maps the stubs that the history's tombstones do not explain to the positions that they cite.
 	laterStubs map[eventAddress]uint64
-}
-
-func (r *rowRebuild) addErased(addresses []eventAddress) {
-	for _, address := range addresses {
-		r.erased[address] = true
-	}
 }
 
 func (r *rowRebuild) trackLaterStubs() {
@@ -138,8 +147,8 @@ func (r *rowRebuild) fetchAndReduce(ctx context.Context) error {
 }
 
 func (r *rowRebuild) reduceAndVerify(ctx context.Context, history viewsource.History) error {
-	// A tombstone follows its targets. If the replica sent a body that one of
-	// them erases, a second pass omits it, so history need not be buffered.
+	// A tombstone follows its targets. If one changes the state
+	// of the first pass, a second pass applies it from the start, so history need not be buffered.
 	for range 2 {
 		isComplete, err := r.reduceHistory(ctx, history)
 		if err != nil {
@@ -163,9 +172,10 @@ func (r *rowRebuild) reduceHistory(ctx context.Context, history viewsource.Histo
 		}
 	}
 	r.laterStubs = map[eventAddress]uint64{}
-	var found []eventAddress
+	r.startRemainders()
+	var found []matchedTombstone
 	for record, err := range history {
-		if err == nil && slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return event.KeyHash == r.row.KeyHash }) {
+		if err == nil && slices.ContainsFunc(record.Entry.Events, func(event entry.Event) bool { return r.isRowEvent(&event) }) {
 			err = r.restartExpiredRow(ctx, record)
 		}
 		if err != nil {
@@ -174,39 +184,68 @@ func (r *rowRebuild) reduceHistory(ctx context.Context, history viewsource.Histo
 			}
 			return false, err
 		}
-		if record.Entry.Kind == entry.KindTombstone {
-			found = append(found, r.addTombstone(&builder, record.Position, record.Entry.Tombstone.Targets)...)
-		} else {
+		if record.Entry.Kind != entry.KindTombstone {
 			r.reduceEvents(&builder, record)
+		} else if matches := r.addTombstone(&builder, record.Position, record.Entry); matches != nil && !r.erased.HasTombstone(record.Position) {
+			header := &entry.Entry{Grant: record.Entry.Grant, Tombstone: &entry.Tombstone{HasLinks: record.Entry.Tombstone.HasLinks}}
+			found = append(found, matchedTombstone{record.Position, header, matches})
 		}
 	}
-	r.addTombstone(&builder, r.position, r.targets)
+	if r.tombstone != nil {
+		r.addTombstone(&builder, r.position, r.tombstone)
+	}
 	if r.getVerifiedRow().HistoryHash != r.expected.HistoryHash {
 		return false, r.newMismatchError()
 	}
-	isComplete = true
-	for _, address := range found {
-		_, isStub := r.laterStubs[address]
-		isComplete = isComplete && (isStub || r.erased[address] || r.stubs.isOmitted(address))
+	isComplete = !slices.ContainsFunc(found, func(matched matchedTombstone) bool {
+		return !isStateFinal(matched.header, matched.matches, r.isOmitted)
+	})
+	for _, matched := range found {
+		r.erased.addTombstone(matched.position, matched.header, matched.matches)
 	}
-	r.addErased(found)
-	for address := range r.erased {
-		delete(r.laterStubs, address)
-	}
+	maps.DeleteFunc(r.laterStubs, func(address eventAddress, _ uint64) bool { return r.erased.coversEvent(address) })
 	return isComplete, nil
 }
 
-func (r *rowRebuild) addTombstone(builder *rowBuilder, position uint64, targets []entry.Target) []eventAddress {
-	if r.wholeHistory != nil {
-		builder.addTombstone(&r.row, position, targets)
+// matchedTombstone is a tombstone of a history, with the targets that match the row.
+type matchedTombstone struct {
+	position uint64
+	header   *entry.Entry
+	matches  []entry.Target
+}
+
+// isOmitted reports whether the current pass reduces an event without its body.
+func (r *rowRebuild) isOmitted(address eventAddress) bool {
+	return r.laterStubs[address] != 0 || r.erased.coversEvent(address) || r.stubs.isOmitted(address)
+}
+
+func (r *rowRebuild) isRowEvent(event *entry.Event) bool {
+	return event.KeyHash == r.row.KeyHash && !r.table.definition.ignoresEvent(event)
+}
+
+// findErasure is the Event.FindErasure of the row. A view that has no earlier row of the key must get the same result.
+func (r *rowRebuild) findErasure(position uint64, index int) entry.Erasure {
+	if position < r.row.FirstPosition {
+		return entry.Erasure{}
 	}
-	return builder.addTombstone(r.getVerifiedRow(), position, targets)
+	return r.erased.FindErasure(position, index, r.row.KeyHash)
+}
+
+func (r *rowRebuild) addTombstone(builder *rowBuilder, position uint64, tombstone *entry.Entry) []entry.Target {
+	r.applyRemainder(position)
+	if r.wholeHistory != nil {
+		builder.addTombstone(&r.row, position, tombstone)
+	}
+	return builder.addTombstone(r.getVerifiedRow(), position, tombstone)
 }
 
 func (r *rowRebuild) reduceEvents(builder *rowBuilder, record *client.Record) {
+	if r.erased.HasLinks() {
+		builder.findErasure = r.findErasure
+	}
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
-		if event.KeyHash != r.row.KeyHash {
+		if !r.isRowEvent(event) {
 			continue
 		}
 		address := eventAddress{event.KeyHash, record.Position, index}
@@ -216,7 +255,14 @@ func (r *rowRebuild) reduceEvents(builder *rowBuilder, record *client.Record) {
 		if r.wholeHistory != nil {
 			builder.addEvent(r.wholeHistory, record, index, false)
 		}
-		builder.addEvent(&r.row, record, index, event.ErasedBy == 0 && !r.erased[address] && !r.stubs.isOmitted(address))
+		if r.row.FirstPosition == 0 {
+			r.row = snapshot.Row{KeyHash: event.KeyHash, FirstPosition: record.Position}
+		}
+		hasBody := !r.isOmitted(address)
+		for _, remainder := range r.remainders {
+			remainder.addEvent(&r.row, builder, record, index, hasBody)
+		}
+		builder.addEvent(&r.row, record, index, hasBody)
 	}
 }
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/keyreplay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -13,7 +13,7 @@ import (
 type HistoryReducer interface {
 	// AddEvent is called for each event, also an erased one. It must copy what it keeps.
 	AddEvent(event *Event)
-	// EraseKey reports that the tombstone at position erases all earlier events.
+	// EraseKey reports that a tombstone erases the whole key before position. No event at or after position precedes the call.
 	EraseKey(position uint64)
 }
 
@@ -38,16 +38,16 @@ func ReadHistories[Reducer HistoryReducer](ctx context.Context, v *View, shardNa
 	}}}
 	var reducerErr error
 	builder.onSkip = func(_ *Event, err error) { reducerErr = err }
-	err = shard.visitHistories(ctx, hashedKeys, position, historyVisitor{
-		startPass: func() {
+	err = shard.newReplaySource(position).VisitHistories(ctx, hashedKeys, position, keyreplay.Visitor{
+		StartPass: func() {
 			for _, key := range keys {
 				reducers[key] = newReducer()
 			}
 		},
-		eraseKey: func(keyHash entry.KeyHash, position uint64) { reducers[hashedKeys[keyHash]].EraseKey(position) },
-		addEvent: func(keyHash entry.KeyHash, record *client.Record, index int, hasBody bool) {
-			current = reducers[hashedKeys[keyHash]]
-			builder.addEvent(&snapshot.Row{}, record, index, hasBody)
+		EraseKey: func(keyHash entry.KeyHash, position uint64) { reducers[hashedKeys[keyHash]].EraseKey(position) },
+		AddEvent: func(event keyreplay.Event) {
+			current = reducers[hashedKeys[event.KeyHash]]
+			builder.addReplayedEvent(&snapshot.Row{}, event)
 		},
 	})
 	if err != nil {

@@ -70,6 +70,9 @@ func (r *rowRebuild) restartExpiredRow(ctx context.Context, record *client.Recor
 		r.wholeHistory = &stub
 	}
 	r.row = snapshot.Row{KeyHash: r.row.KeyHash, FirstPosition: record.Position}
+	for _, remainder := range r.remainders {
+		remainder.row = snapshot.Row{}
+	}
 	return nil
 }
 

@@ -200,7 +200,7 @@ func (h bufferedHistories) addTombstone(record *client.Record) {
 			continue
 		}
 		if !history.endsAt(record.Position) {
-			history.records = append(history.records, &client.Record{Record: record.Record, Entry: &entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{}}})
+			history.records = append(history.records, &client.Record{Record: record.Record, Entry: &entry.Entry{Kind: entry.KindTombstone, Grant: record.Entry.Grant, Tombstone: &entry.Tombstone{HasLinks: record.Entry.Tombstone.HasLinks}}})
 		}
 		copied := history.records[len(history.records)-1].Entry.Tombstone
 		copied.Targets = append(copied.Targets, target)

@@ -72,7 +72,7 @@ func (t *table) startRebuild(ctx context.Context, step *rowRebuild) {
 	step.expected.NeedsRebuild = true
 	t.store.StageRow(&step.expected, 0)
 	step.expected.Key, step.expected.State = nil, nil
-	step.targets, step.stubs = slices.Clone(step.targets), &stubTracker{}
+	step.stubs = &stubTracker{}
 	keyHash := step.expected.KeyHash
 	previous := q.rows[keyHash]
 	if previous != nil {
@@ -149,7 +149,7 @@ func (t *table) bufferEvents(record *client.Record) {
 		event := &record.Entry.Events[index]
 		pending := q.rows[event.KeyHash]
 		switch {
-		case pending == nil || pending.ctx.Err() != nil:
+		case pending == nil || pending.ctx.Err() != nil || t.definition.ignoresEvent(event):
 		case event.ErasedBy != 0:
 			// The tombstone that the stub cites restarts or removes the row.
 			q.stopRow(pending)

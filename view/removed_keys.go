@@ -41,7 +41,7 @@ func (t *table) listRemovedKeys(record *client.Record) (keyHashes []entry.KeyHas
 	case entry.KindTombstone:
 		// A key without a row counts too, since a pin may keep its row in another view.
 		for _, target := range record.Entry.Tombstone.Targets {
-			if target.Position == 0 {
+			if record.Entry.Tombstone.ErasesKey(target) {
 				keyHashes = append(keyHashes, convertToErasedHash(target.KeyHash))
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
+	"github.com/ridgeway-exchange/chainlog/internal/keyreplay"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 )
 
@@ -19,6 +20,8 @@ import (
 const (
 	historyEventTag     = 'E'
 	historyTombstoneTag = 'T'
+	// historyLinksTag is that of a tombstone with links.
+	historyLinksTag = 'L'
 )
 
 const spareStateBytes = 256
@@ -29,6 +32,8 @@ type rowBuilder struct {
 	definition *Definition
 	// onSkip, if set, is called when Reduce fails.
 	onSkip func(event *Event, err error)
+	// findErasure is the Event.FindErasure of the next events.
+	findErasure func(position uint64, index int) entry.Erasure
 
 	event Event
 	// stateBuffers alternate, so that a failed Reduce cannot damage the row's state.
@@ -53,6 +58,7 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 			Grant: record.Entry.Grant, Subject: record.Subject, Issuers: record.Issuers, IsErased: !hasBody,
 			FollowsRetention:    b.definition.isPastDeadline(row, record.Timestamp),
 			LacksHoldPermission: record.LacksHoldPermission && holdtype.IsPlainRelease(source.Type),
+			FindErasure:         b.findErasure,
 		}
 		if hasBody {
 			row.Key, b.event.Key, b.event.Payload = source.Key, source.Key, source.Payload
@@ -66,6 +72,11 @@ func (b *rowBuilder) addEvent(row *snapshot.Row, record *client.Record, index in
 		return
 	}
 	row.Expiry = b.definition.getExpiry(row.State, source.Type, record.Timestamp)
+}
+
+func (b *rowBuilder) addReplayedEvent(row *snapshot.Row, event keyreplay.Event) {
+	b.findErasure = event.FindErasure
+	b.addEvent(row, event.Record, event.Index, event.HasBody)
 }
 
 // reduceEvent applies b.event to the row's state.
@@ -105,14 +116,17 @@ func (b *rowBuilder) callReduce(oldState []byte) (state []byte, err error) {
 	return state, err
 }
 
-// addTombstone records the single-event targets, of the tombstone at position,
+// addTombstone records the single and bounded targets, of the tombstone at position,
 // that match row. It returns them, and changes neither key nor state.
-func (b *rowBuilder) addTombstone(row *snapshot.Row, position uint64, targets []entry.Target) []eventAddress {
-	var matches []eventAddress
+func (b *rowBuilder) addTombstone(row *snapshot.Row, position uint64, tombstone *entry.Entry) (matches []entry.Target) {
 	link := binary.AppendUvarint(append(append(b.link[:0], historyTombstoneTag), row.HistoryHash[:]...), position)
-	for _, target := range targets {
-		if target.KeyHash == row.KeyHash && target.Position != 0 && row.IsMatchedBy(position, target.Position) {
-			matches = append(matches, eventAddress{target.KeyHash, target.Position, target.Index})
+	if tombstone.Tombstone.HasLinks {
+		link[0] = historyLinksTag
+		link = binary.AppendUvarint(link, tombstone.Grant)
+	}
+	for _, target := range tombstone.Tombstone.Targets {
+		if target.KeyHash == row.KeyHash && target.Position != 0 && row.IsMatchedBy(position, target) {
+			matches = append(matches, target)
 			link = binary.AppendUvarint(binary.AppendUvarint(link, target.Position), uint64(target.Index))
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -225,6 +226,9 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		records := batch.Records[:min(uint64(len(batch.Records)), to-position)]
 		position += uint64(len(records))
 		cursor := client.Cursor{Position: position, ChainHash: records[len(records)-1].ChainHash}
+		if records, err = app.expandTombstones(ctx, shard, records, &options); err != nil {
+			return err
+		}
 		if err := recordDelivery(cursor); err != nil {
 			return err
 		}
@@ -237,6 +241,29 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 		_ = bar.Add(len(records))
 	}
 	return nil
+}
+
+// expandTombstones replaces the bounded targets in records for --json, since a subscriber's copies are deleted by key or by event.
+func (app *application) expandTombstones(ctx context.Context, shard entry.ShardName, records []client.Record, options *readOptions) ([]client.Record, error) {
+	isBounded := func(record client.Record) bool {
+		return record.Rejected == nil && record.Entry.Tombstone != nil && record.Entry.Tombstone.GetBound() != 0
+	}
+	if !app.isJSON || !slices.ContainsFunc(records, isBounded) {
+		return records, nil
+	}
+	records = slices.Clone(records)
+	for index, record := range records {
+		if isBounded(record) {
+			targets, err := client.ExpandBoundedTargets(ctx, app.logClient, shard, &record, client.Query{AllowIncomplete: options.node != ""})
+			if err != nil {
+				return nil, fmt.Errorf("list the events that the tombstone at position %d of %s erases: %w", record.Position, shard, err)
+			}
+			expanded := *record.Entry
+			expanded.Tombstone = &entry.Tombstone{Targets: append([]entry.Target{}, targets...), HasLinks: record.Entry.Tombstone.HasLinks}
+			records[index].Entry = &expanded
+		}
+	}
+	return records, nil
 }
 
 // readNextBatch waits for ever if isFollowing, and otherwise until the consumer has made no

@@ -71,6 +71,8 @@ func (app *application) printProposal(proposal *client.Proposal) {
 func describeTarget(target entry.Target) string {
 	if target.Position == 0 {
 		return fmt.Sprintf("every event with key hash %s", target.KeyHash)
+	} else if target.IsBounded() {
+		return fmt.Sprintf("every event with key hash %s up to position %d", target.KeyHash, target.Position)
 	}
 	return fmt.Sprintf("event %d at position %d", target.Index, target.Position)
 }

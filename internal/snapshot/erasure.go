@@ -17,8 +17,8 @@ type Erasures struct {
 }
 
 type erasure struct {
-	keyHash                          entry.KeyHash
-	tombstonePosition, eventPosition uint64
+	entry.Target
+	tombstonePosition uint64
 }
 
 // AddTombstone adds the targets of the accepted tombstone at position.
@@ -28,7 +28,7 @@ func (e *Erasures) AddTombstone(position uint64, tombstone *entry.Tombstone) {
 	}
 	for _, target := range tombstone.Targets {
 		prefix := getPrefix(target.KeyHash[:])
-		e.targets[prefix] = append(e.targets[prefix], erasure{target.KeyHash, position, target.Position})
+		e.targets[prefix] = append(e.targets[prefix], erasure{target, position})
 	}
 }
 
@@ -39,7 +39,7 @@ func (e *Erasures) IsEmpty() bool { return len(e.targets) == 0 }
 func (e *Erasures) FindTombstone(row *Row) uint64 {
 	var earliest uint64
 	for _, target := range e.targets[getPrefix(row.KeyHash[:])] {
-		isMatch := target.keyHash == row.KeyHash && row.IsMatchedBy(target.tombstonePosition, target.eventPosition)
+		isMatch := target.KeyHash == row.KeyHash && row.IsMatchedBy(target.tombstonePosition, target.Target)
 		if isMatch && (earliest == 0 || target.tombstonePosition < earliest) {
 			earliest = target.tombstonePosition
 		}

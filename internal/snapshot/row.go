@@ -68,16 +68,16 @@ func (r *Row) Clone() Row {
 }
 
 // IsMatchedBy reports whether a tombstone's target with the row's key hash applies
-// to the row. eventPosition is the target's position, or 0 for the whole key.
+// to the row.
 //
 // A view that applies a matching target removes the row or advances its
 // LastPosition. No tombstone up to a snapshot's checkpoint therefore matches one
 // of its rows, and a chunk can be stubbed without knowing which snapshots list it.
-func (r *Row) IsMatchedBy(tombstonePosition, eventPosition uint64) bool {
+func (r *Row) IsMatchedBy(tombstonePosition uint64, target entry.Target) bool {
 	if tombstonePosition <= r.LastPosition {
 		return false
 	}
-	return eventPosition == 0 || r.FirstPosition <= eventPosition && eventPosition <= r.LastPosition
+	return target.Position == 0 || r.FirstPosition <= target.Position && (target.Position <= r.LastPosition || target.IsBounded())
 }
 
 // appendPermanentFields encodes the fields that survive erasure, without the key hash.

@@ -48,7 +48,10 @@ export interface EventStub {
   commitment: Buffer;
 }
 
-/** What a tombstone erases: one event, or every earlier event of the key if `position` is 0. */
+/** The `index` of a target that covers the events of its key up to its `position`. */
+export const BOUNDED_INDEX = 65535;
+
+/** What a tombstone erases: one event, every earlier event of the key if `position` is 0, or those up to `position`. */
 export interface Target {
   keyHash: Buffer;
   position: bigint;
@@ -98,7 +101,7 @@ export type Fields =
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
-  | { kind: "tombstone"; targets: Target[] }
+  | { kind: "tombstone"; targets: Target[]; hasLinks: boolean }
   | { kind: "attest"; checkpointPosition: bigint; viewName: string; viewVersion: number; manifestHash: Buffer }
   | { kind: "checkpoint"; stateHash: Buffer; grantCount: bigint; grantsRoot: Buffer }
   | { kind: "configure"; changes: Change[] };
@@ -205,8 +208,19 @@ function decodeTarget(decoder: Decoder): Target {
   const keyHash = decoder.readFixed(KEY_HASH_SIZE);
   const position = decoder.readVarint();
   const index = decoder.readUint16();
-  decoder.ensure(index < MAX_LIST_LENGTH && (position !== 0n || index === 0), `target index ${index}`);
+  const isValid = position === 0n ? index === 0 : index < MAX_LIST_LENGTH || index === BOUNDED_INDEX;
+  decoder.ensure(isValid, `target index ${index}`);
   return { keyHash, position, index };
+}
+
+function decodeTombstone(decoder: Decoder): Fields {
+  const readTargets = (minimum: number) => decoder.readList(() => decodeTarget(decoder), minimum, MAX_LIST_LENGTH);
+  const first = readTargets(0);
+  const hasLinks = first.length === 0;
+  const targets = hasLinks ? readTargets(1) : first;
+  const bounds = targets.filter(({ index }) => index === BOUNDED_INDEX).map(({ position }) => position);
+  decoder.ensure(new Set(bounds).size <= 1, "the bounded targets have several positions");
+  return { kind: "tombstone", targets, hasLinks };
 }
 
 const MAX_REVOCATION_FORMER_KEY_COUNT = 64;
@@ -247,7 +261,7 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return { kind: "rotate", target, keySet: target === 0n ? decodeRoots(decoder) : decodeSingleKey(decoder) };
     }
     case 6:
-      return { kind: "tombstone", targets: decoder.readList(() => decodeTarget(decoder), 1, MAX_LIST_LENGTH) };
+      return decodeTombstone(decoder);
     case 7:
       return {
         kind: "attest",

@@ -1,4 +1,4 @@
-import { isStub, type Target } from "./entry.js";
+import { BOUNDED_INDEX, isStub, type Target } from "./entry.js";
 import { ChainlogError } from "./errors.js";
 import type { HashedRecord } from "./record.js";
 
@@ -10,9 +10,34 @@ export interface ErasureClaim {
   erasedBy: bigint;
 }
 
-/** Returns a text that identifies a target. */
-export const formatTarget = ({ keyHash, position, index }: Target): string =>
-  `${keyHash.toString("hex")} ${position} ${index}`;
+const formatTarget = ({ keyHash, position, index }: Target): string =>
+  `${keyHash.toString("hex")} ${index === BOUNDED_INDEX ? 0n : position} ${index}`;
+
+/** Finds the first of some tombstones that covers an event. */
+export class TombstoneIndex {
+  /** Each target's tombstones, with the last position that each can cover. */
+  private readonly tombstones = new Map<string, { position: bigint; lastPosition: bigint }[]>();
+
+  /** Adds the tombstone at `position`, which must follow the earlier ones. */
+  addTombstone(position: bigint, targets: readonly Target[]): void {
+    for (const target of targets) {
+      const isLimited = target.index === BOUNDED_INDEX && target.position < position;
+      const tombstones = this.tombstones.get(formatTarget(target)) ?? [];
+      tombstones.push({ position, lastPosition: isLimited ? target.position : position - 1n });
+      this.tombstones.set(formatTarget(target), tombstones);
+    }
+  }
+
+  /** Returns the position of the first tombstone that covers `event`. */
+  findTombstone(event: Target): bigint | undefined {
+    let first: bigint | undefined;
+    for (const target of [event, { ...event, position: 0n, index: 0 }, { ...event, index: BOUNDED_INDEX }]) {
+      const found = this.tombstones.get(formatTarget(target))?.find((added) => added.lastPosition >= event.position);
+      if (found && (first === undefined || found.position < first)) first = found.position;
+    }
+    return first;
+  }
+}
 
 /** Returns the claims of a record's stubs. */
 export function getErasureClaims({ entry, position }: HashedRecord): ErasureClaim[] {
@@ -35,11 +60,7 @@ export function checkErasureClaims(claims: readonly ErasureClaim[], tombstone: H
   if (!firstClaim) return;
   const fields = tombstone.entry?.fields;
   if (fields?.kind !== "tombstone") throw createStubError(firstClaim);
-  const targets = new Set(fields.targets.map(formatTarget));
-  for (const claim of claims) {
-    const { keyHash, position } = claim;
-    const isTargeted =
-      targets.has(formatTarget({ keyHash, position: 0n, index: 0 })) || targets.has(formatTarget(claim));
-    if (!isTargeted || position >= tombstone.position) throw createStubError(claim);
-  }
+  const index = new TombstoneIndex();
+  index.addTombstone(tombstone.position, fields.targets);
+  for (const claim of claims) if (index.findTombstone(claim) === undefined) throw createStubError(claim);
 }

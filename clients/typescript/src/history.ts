@@ -1,7 +1,7 @@
 import { z } from "zod";
 import { encodeEventKey, KEY_SIZE } from "./encoding.js";
 import { type EventBody, type EventStub, isStub, KEY_HASH_SIZE } from "./entry.js";
-import { formatTarget } from "./erasure.js";
+import { TombstoneIndex } from "./erasure.js";
 import { ensure } from "./errors.js";
 import { listSpellings } from "./identifier.js";
 import { checkCosignatures, type Head, verifyHead, type WitnessPolicy } from "./head.js";
@@ -145,18 +145,12 @@ function verifyRecords(shard: Shard, head: Head, file: ShardHistory): ProvedEntr
   return entries;
 }
 
-/** Returns the positions of the tombstones that have each target, in ascending order. */
-function indexTombstones(entries: readonly ProvedEntry[]): Map<string, bigint[]> {
-  const positionsByTarget = new Map<string, bigint[]>();
+function indexTombstones(entries: readonly ProvedEntry[]): TombstoneIndex {
+  const index = new TombstoneIndex();
   for (const { record } of entries) {
-    if (record.entry?.fields.kind !== "tombstone") continue;
-    for (const target of record.entry.fields.targets.map(formatTarget)) {
-      const positions = positionsByTarget.get(target) ?? [];
-      positions.push(record.position);
-      positionsByTarget.set(target, positions);
-    }
+    if (record.entry?.fields.kind === "tombstone") index.addTombstone(record.position, record.entry.fields.targets);
   }
-  return positionsByTarget;
+  return index;
 }
 
 /** Returns the keys' events, after checking that exactly the erased and the omitted events are stubs. */
@@ -167,12 +161,7 @@ function verifyEvents(shard: Shard, { keys }: ShardHistory, entries: readonly Pr
     return (entry?.fields.kind === "events" ? entry.fields.events : []).flatMap((event, index) => {
       const keyHash = getKeyHash(shard.id, event);
       const history = keys.find((key) => key.key_hash.equals(keyHash));
-      const [firstTombstone] = [
-        { keyHash, position: 0n, index: 0 },
-        { keyHash, position, index },
-      ]
-        .flatMap((target) => tombstones.get(formatTarget(target))?.find((later) => later > position) ?? [])
-        .sort(comparePositions);
+      const firstTombstone = tombstones.findTombstone({ keyHash, position, index });
       const expected = history ? (firstTombstone ?? (history.key ? 0n : position)) : position;
       const actual = isStub(event) ? event.erasedBy : 0n;
       ensure(

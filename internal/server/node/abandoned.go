@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
+	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -174,6 +175,19 @@ func (n *Node) findCommonPosition(ctx context.Context, hosted *hostedShard, maxP
 	}))
 }
 
+// convertForeignTargets applies storage.ConvertForeignTarget in place, and passes the key hash of each invalid target to onInvalid.
+func convertForeignTargets(targets []entry.Target, getCommonPosition func() uint64, onInvalid func(entry.KeyHash)) []entry.Target {
+	valid := targets[:0]
+	for _, target := range targets {
+		if converted, isValid := storage.ConvertForeignTarget(target, getCommonPosition); isValid {
+			valid = append(valid, converted)
+		} else {
+			onInvalid(target.KeyHash)
+		}
+	}
+	return valid
+}
+
 // applyForeignTombstones erases from hosted what the tombstones of query name, except those of its own history.
 // It fails if an event that they erase by position may have a copy at another position of hosted,
 // or if it has called quarantineFormerReplica for an unapplied event of an erased key.
@@ -193,14 +207,7 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 	erasedKeyHashes := map[entry.KeyHash]struct{}{}
 	eraseTargets := func() error {
 		hasUnappliedTarget = hasUnappliedTarget || slices.ContainsFunc(targets, func(target entry.Target) bool { return isUnapplied[target.KeyHash] })
-		// After the common position, a target's position selects another event on the abandoned history.
-		targets = slices.DeleteFunc(targets, func(target entry.Target) bool {
-			isAfterCommonPosition := target.Position != 0 && target.Position > getCommonPosition()
-			if isAfterCommonPosition {
-				erasedKeyHashes[target.KeyHash] = struct{}{}
-			}
-			return isAfterCommonPosition
-		})
+		targets = convertForeignTargets(targets, getCommonPosition, func(keyHash entry.KeyHash) { erasedKeyHashes[keyHash] = struct{}{} })
 		if len(targets) == 0 {
 			return nil
 		}

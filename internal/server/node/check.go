@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/erasureindex"
 	"github.com/ridgeway-exchange/chainlog/internal/server/raftlog"
 	"github.com/ridgeway-exchange/chainlog/internal/server/registrycopy"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
@@ -17,6 +18,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/snapshotstore"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/server/wal"
+	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
 // CheckReport is the result of an offline check of a data directory.
@@ -78,10 +80,10 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 		return nil, err
 	}
 	// A repair or a backfill can store a stub whose tombstone is durable only in the write-ahead log.
-	targetsByGroup := map[uint64]map[entry.Target]bool{}
+	targetsByGroup := map[uint64]*erasureindex.Index{}
 	for _, checked := range report.Shards {
 		if len(checked.UnsyncedStubs) > 0 {
-			targetsByGroup[shard.ComputeGroup(checked.ShardID)] = map[entry.Target]bool{}
+			targetsByGroup[shard.ComputeGroup(checked.ShardID)] = new(erasureindex.Index)
 		}
 	}
 	groups := map[uint64]bool{}
@@ -90,9 +92,7 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 		groups[record.Group] = raftlog.IsReplicaRecord(record)
 		if targets := targetsByGroup[record.Group]; targets != nil {
 			for _, tombstone := range replica.ListRecordTombstones(record.Data, func(encoded []byte) bool { return isStoredTombstone[sha256.Sum256(encoded)] }) {
-				for _, target := range tombstone.Targets {
-					targets[target] = true
-				}
+				targets.AddTargets(proof.MaxSize, tombstone.Targets...) // An unapplied tombstone has no position yet.
 			}
 		}
 		return ctx.Err()
@@ -100,7 +100,7 @@ func Check(ctx context.Context, config Config, onProgress func(recordCount int))
 	for i := range report.Shards {
 		targets := targetsByGroup[shard.ComputeGroup(report.Shards[i].ShardID)]
 		report.Shards[i].CheckUnsyncedStubs(func(stub storage.Stub) bool {
-			return targets[stub.Target] || targets[entry.Target{KeyHash: stub.KeyHash}]
+			return targets.FindTombstone(stub.Position, stub.Index, stub.KeyHash) != 0
 		})
 	}
 	report.HasTornTail, report.MissingStoreCount = log.HasTornTail, countMissingStores(groups, report.Shards, initial.GetName())

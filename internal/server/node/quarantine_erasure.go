@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sort"
 	"sync"
 
@@ -156,7 +155,7 @@ func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, 
 		}
 	}
 	err := eraseInBatches(laterTombstones, func(tombstones []storage.Tombstone) error {
-		err := log.EraseAbandoned(ctx, slices.DeleteFunc(listTargets(tombstones), func(target entry.Target) bool { return target.Position != 0 && target.Position >= findFirstAbandoned() }))
+		err := log.EraseAbandoned(ctx, convertForeignTargets(listTargets(tombstones), func() uint64 { return findFirstAbandoned() - 1 }, func(entry.KeyHash) {}))
 		firstErr = cmp.Or(firstErr, err) // Damage in one segment must not stop the later batches.
 		return nil
 	})

@@ -110,7 +110,7 @@ func (c *compaction) findCandidates(tombstones []pendingTombstone, positions Ran
 	firstTombstones := map[index.Term]uint64{}
 	for _, tombstone := range slices.Backward(tombstones) {
 		for _, target := range tombstone.targets {
-			if target.Position == 0 {
+			if target.Position == 0 || target.IsBounded() {
 				firstTombstones[makeKeyTerm(target.KeyHash)] = tombstone.position
 			} else if target.Position >= positions.From && target.Position <= positions.To {
 				addCandidate(target.Position, tombstone.position)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/erasureindex"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -30,11 +31,9 @@ type pendingTombstone struct {
 
 // erasureSet holds the tombstones that are not yet compacted.
 type erasureSet struct {
-	mutex      sync.RWMutex
-	tombstones []pendingTombstone // ascending; only appended to or replaced
-	// earliest maps a target to its first tombstone, and repeated to the later ones, ascending.
-	earliest    map[entry.Target]uint64
-	repeated    map[entry.Target][]uint64
+	mutex       sync.RWMutex
+	tombstones  []pendingTombstone // ascending; only appended to or replaced
+	index       erasureindex.Index
 	targetCount int
 	// removedPosition is the highest that removeThrough was given.
 	removedPosition atomic.Uint64
@@ -49,18 +48,9 @@ func (s *erasureSet) add(position uint64, tombstone *entry.Tombstone) {
 }
 
 func (s *erasureSet) insert(tombstone pendingTombstone) {
-	if s.earliest == nil {
-		s.earliest, s.repeated = map[entry.Target]uint64{}, map[entry.Target][]uint64{}
-	}
 	s.tombstones = append(s.tombstones, tombstone)
 	s.targetCount += len(tombstone.targets)
-	for _, target := range tombstone.targets {
-		if _, isFound := s.earliest[target]; isFound {
-			s.repeated[target] = append(s.repeated[target], tombstone.position)
-		} else {
-			s.earliest[target] = tombstone.position
-		}
-	}
+	s.index.AddTargets(tombstone.position, tombstone.targets...)
 }
 
 // removeThrough forgets the tombstones at or below position.
@@ -82,7 +72,7 @@ func (s *erasureSet) addAll(tombstones []pendingTombstone) {
 
 // replaceTombstones makes the set hold the sorted tombstones above position, without duplicates.
 func (s *erasureSet) replaceTombstones(tombstones []pendingTombstone, position uint64) {
-	s.tombstones, s.earliest, s.repeated, s.targetCount = nil, nil, nil, 0
+	s.tombstones, s.index, s.targetCount = nil, erasureindex.Index{}, 0
 	for _, tombstone := range tombstones {
 		if tombstone.position > position {
 			s.insert(tombstone)
@@ -112,21 +102,6 @@ func (s *erasureSet) getBacklog() ErasureBacklog {
 }
 
 func (s *erasureSet) getLastPosition() uint64 { return s.getBacklog().LastPosition }
-
-// findAfter returns the first tombstone after position that has target, or math.MaxUint64.
-func (s *erasureSet) findAfter(target entry.Target, position uint64) uint64 {
-	earliest, isFound := s.earliest[target]
-	if earliest > position {
-		return earliest
-	}
-	if isFound {
-		later := s.repeated[target]
-		if i, _ := slices.BinarySearch(later, position+1); i < len(later) {
-			return later[i]
-		}
-	}
-	return math.MaxUint64
-}
 
 // eraseEvents returns record's data with a stub for each event that a tombstone
 // at or below maxTombstone covers, and whether that changed it. A stub that cites a
@@ -161,9 +136,7 @@ var entryPool = sync.Pool{New: func() any { return new(entry.Entry) }}
 func (s *erasureSet) findTombstone(position uint64, eventIndex int, keyHash entry.KeyHash) uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return min(
-		s.findAfter(entry.Target{KeyHash: keyHash}, position),
-		s.findAfter(entry.Target{KeyHash: keyHash, Position: position, Index: eventIndex}, position))
+	return cmp.Or(s.index.FindTombstone(position, eventIndex, keyHash), math.MaxUint64)
 }
 
 // loadTombstones adds the tombstones from position from to position to to erasures.

@@ -80,6 +80,8 @@ func (h *history) extend(position uint64) *history {
 	for h.GetPosition() < position {
 		writer := h.writers[h.random.IntN(len(h.writers))]
 		switch choice := h.random.IntN(100); {
+		case choice < 3 && len(h.keys) > 0 && h.GetPosition()%2 == 0:
+			h.Admin.EraseThrough(h.keys[h.random.IntN(len(h.keys))], h.GetPosition()-h.GetPosition()/4, h.GetPosition()%4 == 0)
 		case choice < 3 && len(h.keys) > 0:
 			h.Admin.EraseKey(h.keys[h.random.IntN(len(h.keys))])
 		case choice < 7 && len(h.keys) > 0:

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
@@ -32,14 +34,35 @@ func makeAcceptanceTerm(header *entry.Entry) (index.Table, index.Term) {
 	return index.TableKind, makeKindTerm(header.Kind)
 }
 
-// makeTargetTerm returns the term of a tombstone's target in index.TableErasure.
+// makeTargetTerm returns the term of a tombstone's target in index.TableErasure. That of a bounded target omits the bound.
 func makeTargetTerm(target entry.Target) index.Term {
 	if target.Position == 0 {
 		return makeKeyTerm(target.KeyHash)
+	} else if target.IsBounded() {
+		target.Position = 0
 	}
 	data := binary.BigEndian.AppendUint64(target.KeyHash[:], target.Position)
 	sum := sha256.Sum256(binary.BigEndian.AppendUint16(data, uint16(target.Index)))
 	return makeKeyTerm(entry.KeyHash(sum[:]))
+}
+
+// makeBoundTerm returns the term of index.TableKind that lists the tombstones whose bound has the given bit. The index
+// must give the bound, since the tombstone's record may be damaged, or evicted with the events that it covers.
+func makeBoundTerm(bit int) index.Term {
+	return index.Term{High: uint64(entry.KindTombstone), Low: uint64(bit) + 1}
+}
+
+// findBound returns the entry.Tombstone.GetBound of the tombstone at position.
+func (l *recordLog) findBound(position uint64) (bound uint64, _ error) {
+	terms := make([]index.Term, 64)
+	for bit := range terms {
+		terms[bit] = makeBoundTerm(bit)
+	}
+	postings, err := l.findPostings(index.TableKind, terms, position, position)
+	for _, posting := range postings {
+		bound |= 1 << (posting.Low - 1)
+	}
+	return bound, err
 }
 
 // addPostings adds every posting of record. A rejected record is indexed only so
@@ -69,6 +92,9 @@ func addPostings(postings *index.Postings, record *Record) {
 		for _, target := range decoded.Tombstone.Targets {
 			postings.Add(index.TableKey, makeKeyTerm(target.KeyHash), position)
 			postings.Add(index.TableErasure, makeTargetTerm(target), position)
+		}
+		for bound := decoded.Tombstone.GetBound(); bound != 0; bound &= bound - 1 {
+			postings.Add(index.TableKind, makeBoundTerm(bits.TrailingZeros64(bound)), position)
 		}
 	}
 }
@@ -231,5 +257,18 @@ func (l *recordLog) findTombstone(position uint64, eventIndex int, keyHash entry
 			earliest, to = positions[0], positions[0]
 		}
 	}
-	return earliest, nil
+	bounded, err := l.findPositions(index.TableErasure, makeTargetTerm(newBoundedTarget(keyHash)), position+1, to, math.MaxInt)
+	for _, candidate := range bounded {
+		if bound, err := l.findBound(candidate); err != nil {
+			return 0, err
+		} else if position <= bound {
+			return candidate, nil
+		}
+	}
+	return earliest, err
+}
+
+// newBoundedTarget returns a target with the term of every bounded target of keyHash.
+func newBoundedTarget(keyHash entry.KeyHash) entry.Target {
+	return entry.Target{KeyHash: keyHash, Position: math.MaxUint64, Index: entry.BoundedIndex}
 }

@@ -69,14 +69,26 @@ func (l *recordLog) findTombstones(records []sealed.Record, position uint64) (*e
 	if len(first) == 0 {
 		return found, err
 	}
-	targets := make(map[index.Term]entry.Target, 2*len(records))
+	targets := make(map[index.Term]entry.Target, 3*len(records))
 	l.visitEvents(records, func(target entry.Target, _ uint64) {
 		targets[makeTargetTerm(target)], targets[makeKeyTerm(target.KeyHash)] = target, entry.Target{KeyHash: target.KeyHash}
+		bounded := newBoundedTarget(target.KeyHash)
+		targets[makeTargetTerm(bounded)] = bounded
 	})
 	postings, err := l.findPostings(index.TableErasure, slices.Collect(maps.Keys(targets)), first[0], position)
 	slices.SortFunc(postings, func(a, b index.Posting) int { return cmp.Compare(a.Position, b.Position) })
+	bounds := map[uint64]uint64{}
 	for _, posting := range postings {
-		found.insert(pendingTombstone{posting.Position, []entry.Target{targets[posting.Term]}})
+		target := targets[posting.Term]
+		if target.IsBounded() {
+			if _, isKnown := bounds[posting.Position]; !isKnown && err == nil {
+				bounds[posting.Position], err = l.findBound(posting.Position)
+			}
+			if target.Position = bounds[posting.Position]; target.Position == 0 {
+				continue
+			}
+		}
+		found.insert(pendingTombstone{posting.Position, []entry.Target{target}})
 	}
 	return found, err
 }

@@ -72,10 +72,15 @@ func (s *Store) EraseQuarantinedEntries(directory string, shardID entry.Hash, to
 	}
 	lastErasedTimestamps := map[entry.Target]int64{}
 	for _, tombstone := range tombstones {
-		if tombstone.Position > keptPosition {
+		isAfterRecovery := tombstone.Position > keptPosition
+		if isAfterRecovery {
 			tombstone.Timestamp = math.MaxInt64 // It follows every entry, whatever the lost leader's clock showed.
 		}
 		for _, target := range tombstone.Targets {
+			// The entries follow keptPosition, so a later tombstone with a bound up to there covers none.
+			if target.IsBounded() && (!isAfterRecovery || target.Position > keptPosition) {
+				target = entry.Target{KeyHash: target.KeyHash}
+			}
 			lastErasedTimestamps[target] = max(lastErasedTimestamps[target], tombstone.Timestamp)
 		}
 	}

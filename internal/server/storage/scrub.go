@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/erasureindex"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/index"
 )
 
@@ -76,7 +77,7 @@ type scrubber struct {
 	// hasForeignStubs returns shardState.HasForeignStubs.
 	hasForeignStubs func() bool
 
-	targets     map[uint64]map[entry.Target]bool
+	targets     map[uint64]*erasureindex.Index
 	targetCount int
 	damage      Damage
 	// hashed has an element for each record of the current batch.
@@ -208,21 +209,20 @@ func (s *scrubber) checkStub(position uint64, eventIndex int, stub *entry.Event)
 			return false, err
 		}
 		if s.targets == nil || s.targetCount > maxCachedTargetCount {
-			s.targets, s.targetCount = map[uint64]map[entry.Target]bool{}, 0
+			s.targets, s.targetCount = map[uint64]*erasureindex.Index{}, 0
 		}
 		if err == nil && tombstone != nil {
-			targets = make(map[entry.Target]bool, len(tombstone.Targets))
-			for _, target := range tombstone.Targets {
-				targets[target] = true
-			}
+			targets = new(erasureindex.Index)
+			targets.AddTargets(stub.ErasedBy, tombstone.Targets...)
+			s.targetCount += len(tombstone.Targets)
 		}
-		s.targets[stub.ErasedBy], s.targetCount = targets, s.targetCount+1+len(targets)
+		s.targets[stub.ErasedBy], s.targetCount = targets, s.targetCount+1
 	}
 	target := entry.Target{KeyHash: stub.KeyHash, Position: position, Index: eventIndex}
 	if targets == nil && s.onUncheckedStub != nil {
 		s.onUncheckedStub(Stub{target, stub.ErasedBy})
 	}
-	return targets == nil || targets[entry.Target{KeyHash: stub.KeyHash}] || targets[target], nil
+	return targets == nil || targets.FindTombstone(position, eventIndex, stub.KeyHash) != 0, nil
 }
 
 // readCitedTombstone is readTombstone for log and later, the log that follows it or log itself. It

@@ -95,6 +95,13 @@ func (w *Writer) EraseEvent(key string, position uint64, index int) uint64 {
 	return w.Append(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}}})
 }
 
+// EraseThrough appends a tombstone for the events of key up to bound.
+func (w *Writer) EraseThrough(key string, bound uint64, hasLinks bool) uint64 {
+	w.Log.t.Helper()
+	target := entry.Target{KeyHash: entry.HashKey(w.Log.ID, []byte(key)), Position: bound, Index: entry.BoundedIndex}
+	return w.Append(entry.Entry{Kind: entry.KindTombstone, Tombstone: &entry.Tombstone{Targets: []entry.Target{target}, HasLinks: hasLinks}})
+}
+
 // Revoke appends a revocation of target's grant.
 func (w *Writer) Revoke(target *Writer) uint64 {
 	w.Log.t.Helper()

@@ -55,6 +55,9 @@ type Event struct {
 	KeyHash      KeyHash
 }
 
+// BoundedIndex is the Index of a Target that covers the events of its key up to its Position.
+const BoundedIndex = 65535
+
 // Target is one target of a tombstone.
 type Target struct {
 	KeyHash  KeyHash
@@ -84,6 +87,8 @@ type Entry struct {
 
 	Events  []Event
 	Targets []Target
+	// HasLinks belongs to a tombstone.
+	HasLinks bool
 	// NewGrant belongs to a genesis or a grant. A rotation of a grant sets only its Key.
 	NewGrant Grant
 	// TargetGrant belongs to a revocation or a rotation.
@@ -224,7 +229,11 @@ func (e *Entry) readFields(r *reader) {
 			e.NewGrant.Key = PublicKey(r.readFixed(32))
 		}
 	case KindTombstone:
-		for range r.readCount() {
+		count := r.readCount()
+		if e.HasLinks = count == 0; e.HasLinks {
+			count = r.readCount()
+		}
+		for range count {
 			e.Targets = append(e.Targets, Target{KeyHash(r.readFixed(16)), r.readVarint(), int(binary.BigEndian.Uint16(r.readFixed(2)))})
 		}
 	case KindAttest:
@@ -273,5 +282,5 @@ func (e *Entry) ComputeChainHash(previous Hash, position uint64, timestamp int64
 
 // Covers reports whether the target, in a tombstone at tombstonePosition, erases an event.
 func (t Target) Covers(tombstonePosition, position uint64, index int, keyHash KeyHash) bool {
-	return t.KeyHash == keyHash && position < tombstonePosition && (t.Position == 0 || t.Position == position && t.Index == index)
+	return t.KeyHash == keyHash && position < tombstonePosition && (t.Position == 0 || t.Position == position && t.Index == index || t.Index == BoundedIndex && position <= t.Position)
 }
