@@ -28,6 +28,13 @@ func UsesAVX512() bool { return simd.UsesAVX512() }
 // Item is one signature to verify: a PublicKey, a Message and a Signature.
 type Item = simd.Item
 
+// Equation accepts thousands of valid signatures for less CPU time than VerifyBatch. It requires HasEquation.
+// If Equation.AcceptAll returns false, VerifyBatch must decide.
+type Equation = simd.Equation
+
+// HasEquation reports whether this processor can use an Equation.
+func HasEquation() bool { return isAccelerated }
+
 // Verify reports whether signature is publicKey's signature of message. VerifyBatch is several
 // times faster for each signature, from two signatures on.
 func Verify(publicKey *[32]byte, message []byte, signature *[64]byte) bool {

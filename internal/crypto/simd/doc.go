@@ -7,8 +7,9 @@
 // caller must take anything else to a full verifier, since ZIP-215 also allows non-canonical
 // encodings and small-order components.
 //
-// Lanes are independent, so a bad signature does not slow down the others, and no verdict is
-// randomized. Running time depends on the inputs, so Sign suits only keys that protect nothing.
+// Lanes are independent, so a bad signature does not slow down the others, and no result of Accept is
+// randomized. An Equation instead accepts all of many signatures, or none. Running time depends on the inputs,
+// so Sign suits only keys that protect nothing.
 // journal/decisions/signatures.md has the alternatives and their measurements.
 package simd
 

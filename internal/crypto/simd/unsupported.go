@@ -13,3 +13,15 @@ func Accept([]Item, []bool) { panic("simd: Accept called on an unsupported proce
 
 // Sign requires IsSupported.
 func Sign(*[64]byte, []byte) [64]byte { panic("simd: Sign called on an unsupported processor") }
+
+// Equation requires IsSupported.
+type Equation struct{}
+
+// Reset removes all signatures.
+func (*Equation) Reset() {}
+
+// AddItems ignores the signatures.
+func (*Equation) AddItems([]Item) {}
+
+// AcceptAll accepts nothing.
+func (*Equation) AcceptAll() bool { return false }
