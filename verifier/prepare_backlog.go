@@ -12,7 +12,7 @@ import (
 const (
 	// minEntriesPerEquation is the size from which one equation costs less than separate checks, with
 	// thousands of signers (journal/decisions/batch-equation.md).
-	minEntriesPerEquation = 4096
+	minEntriesPerEquation = 8 << 10
 	// maxEntriesPerEquation bounds an equation's memory, and the work that one invalid signature repeats.
 	maxEntriesPerEquation = 32 << 10
 )
