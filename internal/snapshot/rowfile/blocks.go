@@ -81,6 +81,10 @@ func (f *File) AllocateExtent(label uint64, capacity, reservedBytes int) []byte 
 		return nil
 	}
 	f.markBlocks(start, capacity, true)
+	return f.labelExtent(start, label, capacity, allocatedBytes)
+}
+
+func (f *File) labelExtent(start int, label uint64, capacity, allocatedBytes int) []byte {
 	f.storeWord(f.blocks.data[start+capacityOffset:], uint64(capacity))
 	f.storeWord(f.blocks.data[start+allocatedOffset:], uint64(allocatedBytes))
 	f.storeWord(f.blocks.data[start:], label)
@@ -141,6 +145,7 @@ func (f *File) RecoverExtents() (extents []Extent, _ error) {
 		}
 		label, capacity, allocatedBytes := words[0], int(words[capacityOffset/wordSize]), int(words[allocatedOffset/wordSize])
 		if label == 0 {
+			f.blocks.releaseRange(start, start+blockSize)
 			start += blockSize
 			continue
 		}

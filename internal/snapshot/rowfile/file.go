@@ -47,6 +47,7 @@ type File struct {
 	// isAllocated has an element for each block of the file. None below firstFreeIndex is false.
 	isAllocated    []bool
 	firstFreeIndex int
+	prepared       []preparedBlock
 	// commitBytes is the allocated size of the commit file.
 	commitBytes int
 }
@@ -71,6 +72,7 @@ func openFiles(directory string, secret []byte, flags int) (*File, error) {
 
 // Close unmaps all blocks and unlocks the directory, which keeps the last commit.
 func (f *File) Close() {
+	f.releasePreparedBlocks()
 	f.blocks.unmapFile()
 	f.commit.unmapFile()
 	f.lock.Close()

@@ -8,4 +8,5 @@ import "errors"
 
 func (*mapping) allocateRange(_, _ int) error { return errors.ErrUnsupported }
 func (*mapping) growRange(_, _ int) error     { return errors.ErrUnsupported }
+func (*mapping) prepareRange(_, _ int) error  { return errors.ErrUnsupported }
 func (*mapping) releaseRange(_, _ int)        {}

@@ -6,6 +6,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot/rowfile"
 )
 
+// minWholeBlockIndex is the index from which a slab's blocks have all of their pages at once, so that the file can allocate those ahead.
+const minWholeBlockIndex = 4
+
 // slabMemory gives the slabs their blocks: from the file while that is shared, and otherwise from
 // private memory. It maintains the file's undo log and checksum.
 type slabMemory struct {
@@ -18,7 +21,13 @@ type slabMemory struct {
 
 // allocateBlock returns a block whose first reservedBytes are accessible. label has its size class and its index in the slab.
 func (m *slabMemory) allocateBlock(label location, reservedBytes int) []byte {
-	if extent := m.file.AllocateExtent(uint64(label), rowfile.BlockCapacity, reservedBytes); extent != nil {
+	var extent []byte
+	if label.getIndex() < minWholeBlockIndex {
+		extent = m.file.AllocateExtent(uint64(label), rowfile.BlockCapacity, reservedBytes)
+	} else {
+		extent = m.file.AllocateBlock(uint64(label))
+	}
+	if extent != nil {
 		return extent
 	}
 	return blockpool.AllocateBlock()
