@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 func main() {
@@ -17,6 +19,8 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	stderr := &logQueue{output: os.Stderr}
 	log.SetOutput(responseLogFilter{stderr}) // It is that of slog.Default.
+	// The runtime does not read a container's memory limit. The call fails on a system without cgroups.
+	_, _ = memlimit.Set()
 	exitCode := runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, stderr)
 	stderr.flushLines()
 	os.Exit(exitCode)
