@@ -43,7 +43,7 @@ func (f *File) takePreparedBlock() (start int, err error) {
 
 func (f *File) releasePreparedBlocks() {
 	for _, block := range f.prepared {
-		<-block.done
+		<-block.done //nolint:errcheck // A block whose allocation failed may have some pages.
 		f.blocks.releaseRange(block.start, block.start+blockSize)
 	}
 	f.prepared = nil

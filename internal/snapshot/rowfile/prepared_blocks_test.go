@@ -61,7 +61,8 @@ func TestFailureToPrepareABlockEndsSharing(t *testing.T) {
 	// The blocks that are prepared from now on lie beyond the mapping.
 	file.blocks.data = mapped[:(preparedBlockCount+1)*blockSize]
 	count := 0
-	for ; count <= preparedBlockCount && file.AllocateBlock(2) != nil; count++ {
+	for count <= preparedBlockCount && file.AllocateBlock(2) != nil {
+		count++
 	}
 	file.releasePreparedBlocks()
 	if first[len(first)-1], file.blocks.data = 1, mapped; count != preparedBlockCount || file.IsShared() {
