@@ -75,7 +75,7 @@ func (c *Client) ResolveHold(ctx context.Context, bounds map[entry.ShardName]Que
 			openings = nil
 		case change == rules.HoldOpened && content.KeyHash == keyHash:
 			opening := hold
-			opening.Position, opening.Time = event.Position, time.UnixMicro(event.Timestamp).UTC()
+			opening.Position, opening.Index, opening.Time = event.Position, event.Index, time.UnixMicro(event.Timestamp).UTC()
 			opening.Grant, opening.Subject, opening.Issuers = event.Entry.Grant, event.Subject, event.Issuers
 			openings = append(openings, opening)
 		}

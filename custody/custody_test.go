@@ -165,8 +165,8 @@ func TestPackedShipmentsFollowTheirContainers(t *testing.T) {
 
 	c.appendEPCIS(formatPacking("DELETE", container, ""))
 	c.requireHoldings("urn:carrier", container, pallet, carton)
-	if shipment := c.getShipment(pallet); shipment.IsOnCustomsHold || shipment.Container != "" {
-		t.Errorf("unpacked pallet = %+v, expected no hold and no container", shipment)
+	if shipment := c.getShipment(pallet); !shipment.IsOnCustomsHold || shipment.Container != "" {
+		t.Errorf("unpacked pallet = %+v, expected the hold and no container", shipment)
 	}
 	c.appendEPCIS(formatHandOver(container, "urn:depot"))
 	c.requireHoldings("urn:depot", container)

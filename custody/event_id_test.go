@@ -18,13 +18,13 @@ func TestCorrectionOfAPackingUnderTheSameEventIDCounts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTester(t)
-			c.Append("urn:tote", "customs_hold", `{}`)
 			if test.expectedHoldCount == 0 {
 				c.appendEPCISAt(1, formatQuantityPacking("ADD", "urn:tote", `,"quantity":5`))
 			}
 			for _, members := range []string{test.wrongEvent, test.wrongEvent + errorDeclaration, test.correction} {
 				c.appendEPCISAt(2, members+eventID)
 			}
+			c.Append("urn:tote", "customs_hold", `{}`)
 			if holds := c.getShipment(test.key).Holds; len(holds) != test.expectedHoldCount {
 				t.Errorf("%s has the holds %v, expected %d", test.key, holds, test.expectedHoldCount)
 			}

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -87,12 +88,15 @@ type model struct {
 	isUnpacked map[*delivery]bool
 	// amounts maps a key, an EPCIS type and a parent to the amount of the key in that parent.
 	amounts map[[3]string]int
+	// prefixModels caches the results of getPrefixModel.
+	prefixModels map[uint64]*model
 }
 
 var relationClasses = []string{"AggregationEvent", "AssociationEvent"}
 
-func buildModel(deliveries []*delivery) *model {
-	m := &model{deliveries: deliveries}
+// buildLinkModel is buildModel without the holders that erasures and loose matches make unknown.
+func buildLinkModel(deliveries []*delivery) *model {
+	m := &model{deliveries: deliveries, prefixModels: map[uint64]*model{}}
 	for _, d := range deliveries {
 		isCopy := func(other *delivery) bool {
 			return other.isSameEvent(d.occurrence) && other.key == d.key && !other.isErased
@@ -104,6 +108,11 @@ func buildModel(deliveries []*delivery) *model {
 	}
 	slices.SortStableFunc(m.effective, func(a, b *delivery) int { return a.getEffectiveTime().Compare(b.getEffectiveTime()) })
 	m.replayDeliveries(func(*delivery) bool { return false })
+	return m
+}
+
+func buildModel(deliveries []*delivery) *model {
+	m := buildLinkModel(deliveries)
 	alternative := &model{deliveries: deliveries, effective: m.effective}
 	alternative.replayDeliveries(m.mayBeEndedByErasedEvent)
 	maps.DeleteFunc(m.handOvers, func(key string, number int) bool {
@@ -217,7 +226,7 @@ func (m *model) listOwnHolds(key string) (holds []Hold) {
 		switch index := slices.IndexFunc(holds, func(hold Hold) bool { return hold.Name == name }); {
 		case d.key != key:
 		case verb == "customs_hold" && index < 0:
-			holds = append(holds, Hold{Name: name, Key: key, Shard: viewtest.Shard, Position: d.position, Time: d.logTime, Grant: d.grant, Subject: d.subject, Issuers: d.issuers})
+			holds = append(holds, Hold{Name: name, Key: key, Shard: viewtest.Shard, Position: d.position, Index: d.index, Time: d.logTime, Grant: d.grant, Subject: d.subject, Issuers: d.issuers})
 		case verb == "customs_release" && index >= 0:
 			holds = slices.Delete(holds, index, index+1)
 		}
@@ -236,14 +245,20 @@ func (m *model) getShipment(key string) *Shipment {
 			shipment.LastPosition, shipment.LastTime, shipment.LastType = d.position, d.logTime, d.eventType
 		}
 	}
-	if !hasEventInMemory && len(m.listOwnHolds(key)) == 0 {
+	if shipment.Holds = m.listHolds(key); !hasEventInMemory && len(shipment.Holds) == 0 {
 		return nil
 	}
 	if number := m.handOvers[key]; number != 0 && hasEventInMemory && m.effective[number-1].holder != "" {
 		shipment.Holder, shipment.HolderTime = m.effective[number-1].holder, m.effective[number-1].getEffectiveTime()
 	}
-	for ancestors, index := []string{key}, 0; index < len(ancestors); index++ {
-		shipment.Holds = append(shipment.Holds, m.listOwnHolds(ancestors[index])...)
+	shipment.IsOnCustomsHold = len(shipment.Holds) != 0
+	return shipment
+}
+
+// listAncestry returns key and its current ancestors.
+func (m *model) listAncestry(key string) []string {
+	ancestors := []string{key}
+	for index := 0; index < len(ancestors); index++ {
 		for _, class := range relationClasses {
 			for _, parent := range modelKeys {
 				isParent := m.parents[[2]string{ancestors[index], class}] == parent || m.amounts[[3]string{ancestors[index], class, parent}] != 0
@@ -253,13 +268,39 @@ func (m *model) getShipment(key string) *Shipment {
 			}
 		}
 	}
-	sortHolds(shipment.Holds)
-	shipment.IsOnCustomsHold = len(shipment.Holds) != 0
-	return shipment
+	return ancestors
+}
+
+// getPrefixModel returns the links after the deliveries up to position, given all erasures.
+func (m *model) getPrefixModel(position uint64) *model {
+	if m.prefixModels[position] == nil {
+		m.prefixModels[position] = buildLinkModel(slices.DeleteFunc(slices.Clone(m.deliveries), func(d *delivery) bool { return d.position > position }))
+	}
+	return m.prefixModels[position]
+}
+
+// listHolds evaluates every prefix from each open hold's opening on. The result is sorted.
+func (m *model) listHolds(key string) []Hold {
+	holds := append([]Hold(nil), m.listOwnHolds(key)...)
+	for _, owner := range modelKeys {
+		for _, hold := range m.listOwnHolds(owner) {
+			isInherited := owner != key && slices.ContainsFunc(m.deliveries, func(d *delivery) bool {
+				return d.position >= hold.Position && slices.Contains(m.getPrefixModel(d.position).listAncestry(key), owner)
+			})
+			isReleased := slices.ContainsFunc(m.deliveries, func(d *delivery) bool {
+				return d.key == key && d.eventType == fmt.Sprintf("customs_release.%s@%d.%d", hold.Name, hold.Position, hold.Index)
+			})
+			if isInherited && !isReleased {
+				holds = append(holds, hold)
+			}
+		}
+	}
+	sortHolds(holds)
+	return holds
 }
 
 func sortHolds(holds []Hold) {
-	slices.SortFunc(holds, func(a, b Hold) int { return cmp.Compare(a.Position, b.Position) })
+	slices.SortFunc(holds, func(a, b Hold) int { return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Index, b.Index)) })
 }
 
 // expireRow replays the checkpoints that found the row of key past its retention, without the events that are erased by now.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -367,12 +368,16 @@ func (m *custodyMachine) compareEarlierPosition(t *rapid.T) {
 	}
 }
 
-// compareMergedShards distributes the deliveries over two shards, and checks the holders and containers of a Merger.
+// compareMergedShards distributes the deliveries over two shards, and checks the holders, containers and holds of a Merger.
 func (m *custodyMachine) compareMergedShards(t *rapid.T) {
 	bounded, complete := map[RowAddress][]byte{}, map[RowAddress]*viewHistoryReducer{}
 	for _, d := range m.deliveries {
 		d.isExpired, d.isParentErased = false, false
 		address := RowAddress{Shard: rapid.SampledFrom([]entry.ShardName{"nl", "de"}).Draw(t, "shard"), Key: d.key}
+		if strings.HasPrefix(d.eventType, "customs_") {
+			// A release lifts only the holds of its own shard.
+			address.Shard = "nl"
+		}
 		event := &view.Event{Type: d.eventType, Key: []byte(d.key), Payload: d.payload, Position: d.position, Index: d.index, Timestamp: d.logTime, IsErased: d.isErased}
 		bounded[address] = testutil.Must(m.definition.Reduce(bounded[address], event))
 		complete[address] = cmp.Or(complete[address], newHistoryReducer(true))
@@ -396,7 +401,10 @@ func (m *custodyMachine) compareMergedShards(t *rapid.T) {
 		testutil.RequireNoError(t, merger.LoadKeys([]string{key}, func(keys []string) ([]StoredRows, error) { return readRows(keys, false), nil }))
 		testutil.RequireNoError(t, merger.CompleteAnswers(func() { actual = cmp.Or(merger.GetShipment(key), &Shipment{}) },
 			func(keys []string, hasAllFacts bool) ([]StoredRows, error) { return readRows(keys, hasAllFacts), nil }))
-		if expected := cmp.Or(reference.getShipment(key), &Shipment{}); actual.Holder != expected.Holder || actual.Container != expected.Container {
+		expected := cmp.Or(reference.getShipment(key), &Shipment{})
+		sortHolds(actual.Holds)
+		hasEqualHolds := slices.EqualFunc(actual.Holds, expected.Holds, func(a, b Hold) bool { return a.Position == b.Position && a.Index == b.Index })
+		if actual.Holder != expected.Holder || actual.Container != expected.Container || !hasEqualHolds {
 			t.Fatalf("two shards give\n%+v; expected\n%+v", actual, expected)
 		}
 	}
@@ -444,10 +452,7 @@ func TestHistoriesPastTheLimitsOfRowsMatchModel(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		definition, maxFactCount := NewDefinition(), rapid.IntRange(1, 3).Draw(t, "maxFactCount")
-		definition.Reduce = func(state []byte, event *view.Event) ([]byte, error) {
-			return reduceWithLimit(state, event, maxFactCount)
-		}
+		definition := newLimitedDefinition(rapid.IntRange(1, 3).Draw(t, "maxFactCount"))
 		m := newCustodyMachine(t, definition, true, rapid.Bool().Draw(t, "hasExpiry"))
 		actions := []func(*rapid.T){m.deliverAgain, m.deliverNew, m.eraseDelivery, m.deliverAtomically, m.appendSnapshot, m.appendTypes, m.deliverWithoutTime}
 		m.deliverAtomically(t)

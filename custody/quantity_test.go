@@ -37,6 +37,11 @@ func TestLotHasTheHoldsOfEachContainerThatHasSomeOfIt(t *testing.T) {
 	requireHoldCount(palletCount + 1)
 	c.requireHoldings("urn:carrier", "urn:pallet0", "urn:truck")
 	c.appendEPCISAt(3, formatPacking("DELETE", "urn:pallet0", ""))
+	requireHoldCount(palletCount + 1)
+	for key, suffix := range map[string]string{"urn:pallet0": ".vet", "urn:truck": ""} {
+		c.Append(key, "customs_release"+suffix, `{}`)
+		c.Append(key, "customs_hold"+suffix, `{}`)
+	}
 	requireHoldCount(palletCount - 1)
 }
 
@@ -57,12 +62,14 @@ func TestLotStaysInAContainerUntilAllOfItIsUnpacked(t *testing.T) {
 		"invalid amounts":   {add(formatKilograms(5)), remove(`,"quantity":"5"`), remove(formatKilograms(-5)), remove("")},
 	} {
 		c := newTester(t)
-		c.Append("urn:pallet", "customs_hold", `{}`)
 		for index, current := range steps {
 			// A document with a negative amount is refused, but logs have such events.
 			for event := range c.mapEPCIS(index, strings.ReplaceAll(formatQuantityPacking(current.action, "urn:pallet", current.amounts...), ":-5", ":555")) {
 				c.Append(event.Key, event.Type, strings.ReplaceAll(string(event.Payload), `"quantity":555`, `"quantity":-5`))
 			}
+			// Only a new hold shows whether the lot is still in the pallet.
+			c.Append("urn:pallet", "customs_release", `{}`)
+			c.Append("urn:pallet", "customs_hold", `{}`)
 			if actual, expected := c.getShipment(lot).IsOnCustomsHold, index != len(steps)-1; actual != expected {
 				t.Errorf("%s: IsOnCustomsHold = %t after step %d, expected %t", name, actual, index, expected)
 			}
@@ -72,10 +79,10 @@ func TestLotStaysInAContainerUntilAllOfItIsUnpacked(t *testing.T) {
 
 func TestLotThatIsObservedAfterAnEmptyingHasAnUnknownAmount(t *testing.T) {
 	c := newTester(t)
-	c.Append("urn:pallet", "customs_hold", `{}`)
 	c.appendEPCISAt(1, formatQuantityPacking("ADD", "urn:pallet", formatKilograms(5)))
 	c.appendEPCISAt(2, formatPacking("DELETE", "urn:pallet", ""))
 	c.appendEPCISAt(3, formatQuantityPacking("OBSERVE", "urn:pallet", ""))
 	c.appendEPCISAt(4, formatQuantityPacking("DELETE", "urn:pallet", formatKilograms(5)))
+	c.Append("urn:pallet", "customs_hold", `{}`)
 	c.requireHold(lot, true)
 }

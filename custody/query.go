@@ -11,7 +11,7 @@ import (
 )
 
 // GetShipment returns the custody of key, and the position that the answer reflects. The shipment
-// is nil if the key has no event or its row has expired; the key's history tells which. It waits
+// is nil if the key has no event, or no hold and a row that has expired; the key's history tells which. It waits
 // and is refused like [view.View.Get]. It covers every spelling of a GS1 identifier.
 //
 // The answer includes what expired rows of the key and of its containers had. If one of those has had a row
@@ -41,8 +41,8 @@ func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName
 		return nil, 0, err
 	}
 	row, err := v.Get(ctx, shard, []byte(key), minPosition)
-	if err != nil || !row.Found {
-		return nil, row.Position, err
+	if err != nil {
+		return nil, 0, err
 	}
 	merger := &Merger{FollowsQuantities: true}
 	if err := merger.AddRows(StoredRows{Shard: shard, Rows: []StoredRow{{Key: key, State: row.State}}}); err != nil || merger.GetState(key).Facts.HasParent() {

@@ -217,7 +217,7 @@ func (r *Reader) loadKeyErasures(ctx context.Context, merger *Merger) (hasErasur
 	return hasErasure, err
 }
 
-// GetShipment returns the custody of key, or nil if no shard has its row.
+// GetShipment returns the custody of key, or nil if no shard has its row and it has no hold.
 func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipment, _ error) {
 	if err := epcis.CheckQueryKey(key); err != nil {
 		return nil, err
@@ -227,28 +227,25 @@ func (r *Reader) GetShipment(ctx context.Context, key string) (shipment *Shipmen
 	if err != nil {
 		return nil, err
 	}
-	err = r.completeAnswers(ctx, merger, false, func() { shipment = merger.GetShipment(key) })
-	if err != nil || shipment == nil {
+	answer := func() { shipment = merger.GetShipment(key) }
+	if err := r.completeAnswers(ctx, merger, false, answer); err != nil {
 		return nil, err
-	}
-	if r.Log == nil {
+	} else if r.Log == nil {
 		return shipment, nil
 	}
 	queries := map[entry.ShardName]client.Query{}
 	for _, query := range r.Queries {
 		queries[query.Shard] = client.Query{To: query.MinPosition}
 	}
-	var open []Hold
-	for _, hold := range shipment.Holds {
-		resolved, isOpen, err := r.Log.ResolveHold(ctx, queries, hold, merger.HasAllReleases(hold))
-		if err != nil {
-			return nil, err
-		}
-		if isOpen {
-			open = append(open, resolved)
-		}
+	isChanged, err := merger.ResolveHolds(func(hold Hold, hasAllReleases bool) (Hold, bool, error) {
+		return r.Log.ResolveHold(ctx, queries, hold, hasAllReleases)
+	})
+	if isChanged {
+		err = r.completeAnswers(ctx, merger, false, answer)
 	}
-	shipment.Holds, shipment.IsOnCustomsHold = open, len(open) > 0
+	if err != nil {
+		return nil, err
+	}
 	return shipment, nil
 }
 

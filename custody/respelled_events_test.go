@@ -57,10 +57,10 @@ func TestRespelledRepeatOfAHandOverDoesNotOutrankALaterOne(t *testing.T) {
 
 func TestDeclarationWithTheEventIDAndAnotherPackingTypeWithdrawsItsEvent(t *testing.T) {
 	c, unpacking := newTester(t), formatPacking("DELETE", "urn:tote", "urn:item")+`,"eventID":"urn:event"`
-	c.Append("urn:tote", "customs_hold", `{}`)
 	c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", "urn:item"))
 	c.appendEPCISAt(2, unpacking)
 	c.appendEPCISAt(2, strings.Replace(unpacking, "Aggregation", "Association", 1)+errorDeclaration)
+	c.Append("urn:tote", "customs_hold", `{}`)
 	if holds := c.getShipment("urn:item").Holds; len(holds) != 1 {
 		t.Errorf("the item has the holds %v, expected 1", holds)
 	}

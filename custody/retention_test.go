@@ -104,6 +104,9 @@ func TestLotKeepsItsRowAfterSomeOfItLeavesOrEnds(t *testing.T) {
 		c.requireHoldings("urn:warehouse", lot)
 		c.Append(epcis.NormalizeIdentifier(lot), step, `{}`)
 		c.AdvanceClock(15 * day)
+		c.requireHoldings("urn:warehouse")
+		c.requireHold(lot, true)
+		c.Append("urn:pallet", "customs_release", `{}`)
 		c.requireNoShipment(lot)
 	}
 }

@@ -80,14 +80,14 @@ func TestExactDeclarationWithdrawsAStoredCopyWithARespelledQuantity(t *testing.T
 	c.requireHolder("b", "seller")
 }
 
-// countLotHolds returns the holds of lot after half of it is unpacked from a held container, once with each of deliveries.
+// countLotHolds returns the holds of lot after half of it is unpacked from a container, once with each of deliveries, and that container is held.
 func countLotHolds(t *testing.T, deliveries ...string) int {
 	c := newTester(t)
-	c.Append(serialLink, "customs_hold", `{}`)
 	c.appendEPCISAt(1, formatQuantityPacking("ADD", serialLink, `,"quantity":10`))
 	for _, members := range deliveries {
 		c.appendEPCISAt(2, members)
 	}
+	c.Append(serialLink, "customs_hold", `{}`)
 	return len(c.getShipment(lot).Holds)
 }
 

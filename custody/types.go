@@ -3,10 +3,10 @@ package custody
 import "github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 
 type (
-	// Shipment is the custody of one key: its Holder and HolderTime, its open Holds and those of its containers, its Container
+	// Shipment is the custody of one key: its Holder and HolderTime, its open Holds and those that it has inherited, its Container
 	// and ContainerTime, and its EventCount, LastPosition, LastTime, LastType and LastPayload. Its times are in UTC.
 	Shipment = rules.Shipment
-	// Hold is an open customs hold: its Name, the Key that it is on, and the Shard, Position, Time, Grant, Subject and Issuers of the entry that opened it.
+	// Hold is an open customs hold: its Name, the Key that it is on, and the Shard, Position, Index, Time, Grant, Subject and Issuers of the event that opened it.
 	Hold = rules.Hold
 	// HoldChange is the effect of an event type on a hold.
 	HoldChange = rules.HoldChange

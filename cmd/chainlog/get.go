@@ -13,6 +13,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 )
 
 const missingRowNote = "it has no event, or its row has expired; 'chainlog history' lists all its events"
@@ -37,6 +38,20 @@ type openHold struct {
 	Grant    uint64          `json:"grant"`
 	Subject  string          `json:"subject"`
 	Issuers  []entry.Issuer  `json:"issuers"`
+	// IsInherited reports that Key is a present or former container. ReleaseType then lifts the hold for this shipment alone.
+	IsInherited bool   `json:"inherited,omitempty"`
+	ReleaseType string `json:"release_type,omitempty"`
+}
+
+func newOpenHold(shipmentKey string, hold custody.Hold) openHold {
+	converted := openHold{
+		Name: hold.Name, Key: hold.Key, Shard: hold.Shard, Position: hold.Position, Time: hold.Time,
+		Grant: hold.Grant, Subject: hold.Subject, Issuers: hold.Issuers,
+	}
+	if epcis.NormalizeIdentifier(hold.Key) != epcis.NormalizeIdentifier(shipmentKey) {
+		converted.IsInherited, converted.ReleaseType = true, hold.FormatInheritedReleaseType()
+	}
+	return converted
 }
 
 type shipmentState struct {
@@ -112,9 +127,12 @@ func (app *application) printShipment(key string, shipment *custody.Shipment, po
 		{"  customs hold", strconv.FormatBool(state.CustomsHold)},
 	}
 	for _, hold := range shipment.Holds {
-		state.Holds = append(state.Holds, openHold(hold))
-		table = append(table, []string{"    " + quoteUnprintable(cmp.Or(hold.Name, "(no name)")), fmt.Sprintf("on %s at position %d of %s, by %s",
-			quoteUnprintable(hold.Key), hold.Position, hold.Shard, appendAuthority(nil, hold.Grant, hold.Subject, hold.Issuers))})
+		converted, origin := newOpenHold(key, hold), "on"
+		if state.Holds = append(state.Holds, converted); converted.IsInherited {
+			origin = "inherited from"
+		}
+		table = append(table, []string{"    " + quoteUnprintable(cmp.Or(hold.Name, "(no name)")), fmt.Sprintf("%s %s at position %d of %s, by %s",
+			origin, quoteUnprintable(hold.Key), hold.Position, hold.Shard, appendAuthority(nil, hold.Grant, hold.Subject, hold.Issuers))})
 	}
 	table = append(table, [][]string{
 		{"  container", quoteUnprintable(cmp.Or(state.Container, "none"))},

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +23,8 @@ import (
 // holdNamePattern has one case, so that two spellings of a name are not two holds.
 var holdNamePattern = regexp.MustCompile(`^([a-z0-9][a-z0-9_-]{0,63})?$`)
 
+const inheritedFromFlag = "inherited-from"
+
 // holdRequest is the validated input of `hold place` and `hold release`.
 type holdRequest struct {
 	// Port is the shard that the user has named. Port and Reason are the event's payload.
@@ -28,15 +32,18 @@ type holdRequest struct {
 	Reason string          `json:"reason,omitempty"`
 
 	country, key, name string
+	// containerKey, unless empty, selects the hold that key has inherited from that container.
+	containerKey string
 	// shards are all of the country's, without its registry.
 	shards []entry.ShardName
 }
 
 // holdResult is the output of `hold place` and `hold release`.
 type holdResult struct {
-	Key      string           `json:"key"`
-	Type     string           `json:"type"`
-	Receipts []client.Receipt `json:"receipts"`
+	Key           string           `json:"key"`
+	Type          string           `json:"type"`
+	InheritedFrom string           `json:"inherited_from,omitempty"`
+	Receipts      []client.Receipt `json:"receipts"`
 }
 
 func newHoldPlaceCommand(app *application) *cobra.Command {
@@ -51,11 +58,13 @@ may be in any case, and needs its check digit. Placing an open hold again change
 
 func newHoldReleaseCommand(app *application) *cobra.Command {
 	command := newHoldEventCommand(app, app.releaseHold)
-	command.Use, command.Short = "release PORT KEY [--name NAME]", "Release a customs hold in every shard of the country that has it"
+	command.Use, command.Short = "release PORT KEY [--name NAME] [--inherited-from CONTAINER]", "Release a customs hold in every shard of the country that has it"
 	command.Long = `Reads the shipment's holds from the views of all of the country's shards, and appends a release wherever the
-hold is open. It fails with not_found if the shipment has no such hold of its own. PORT and KEY are as for
-'hold place'. The key needs the permissions read and hold.`
-	command.Example = "  chainlog hold release nl/ams MSKU9070323 --name vet"
+hold is open. A container's release also lifts the hold for all that inherited it. With --inherited-from, the
+release lifts that container's hold for KEY alone, and not for KEY's contents. It fails with not_found if the
+shipment has no such hold. PORT and KEY are as for 'hold place'. The key needs the permissions read and hold.`
+	command.Example = "  chainlog hold release nl/ams MSKU9070323 --name vet\n  chainlog hold release nl/ams pallet-7 --name vet --inherited-from MSKU9070323"
+	command.Flags().String(inheritedFromFlag, "", "release for KEY alone the hold that it has from this `CONTAINER`")
 	command.Flags().String("view", "", "`ADDRESS` of the view (default: those of the country in the configuration)")
 	return command
 }
@@ -65,7 +74,7 @@ func newHoldEventCommand(app *application, run func(*cobra.Command, *holdRequest
 	command := &cobra.Command{
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := request.parseKey(arguments[1]); err != nil {
+			if err := request.parseKeys(command, arguments[1]); err != nil {
 				return err
 			}
 			if err := app.resolveHoldPort(command.Context(), &request, arguments[0]); err != nil {
@@ -79,17 +88,28 @@ func newHoldEventCommand(app *application, run func(*cobra.Command, *holdRequest
 	return command
 }
 
-func (r *holdRequest) parseKey(text string) (err error) {
-	if text == "" || len(text) > entry.MaxKeyBytes || !utf8.ValidString(text) || text != strings.TrimSpace(text) {
-		return newUsageError("KEY is %.80q; expected 1 to %d bytes of UTF-8, without surrounding space", text, entry.MaxKeyBytes)
-	}
+func (r *holdRequest) parseKeys(command *cobra.Command, keyText string) (err error) {
 	if !utf8.ValidString(r.Reason) {
 		return newUsageError("the reason is not valid UTF-8")
 	}
-	if r.key, err = epcis.ParseTypedIdentifier(text); err != nil {
-		return newUsageError("%v", err)
+	if r.key, err = parseHoldKey("KEY", keyText); err != nil || !command.Flags().Changed(inheritedFromFlag) {
+		return err
 	}
-	return nil
+	if r.containerKey, err = parseHoldKey("CONTAINER", command.Flag(inheritedFromFlag).Value.String()); r.containerKey == r.key {
+		return newUsageError("CONTAINER is KEY itself; omit --%s to release its own hold", inheritedFromFlag)
+	}
+	return err
+}
+
+func parseHoldKey(argumentName, text string) (string, error) {
+	if text == "" || len(text) > entry.MaxKeyBytes || !utf8.ValidString(text) || text != strings.TrimSpace(text) {
+		return "", newUsageError("%s is %.80q; expected 1 to %d bytes of UTF-8, without surrounding space", argumentName, text, entry.MaxKeyBytes)
+	}
+	key, err := epcis.ParseTypedIdentifier(text)
+	if err != nil {
+		return "", newUsageError("%v", err)
+	}
+	return key, nil
 }
 
 // resolveHoldPort refuses a port without a shard. An append would go to its country's, so no error would show a misspelled name.
@@ -125,17 +145,17 @@ func (app *application) placeHold(command *cobra.Command, request *holdRequest) 
 	if !holdNamePattern.MatchString(request.name) || request.name == holdtype.OverflowName {
 		return newUsageError("the name is %.80q; expected up to 64 lowercase letters, digits, _ and -, and not %s", request.name, holdtype.OverflowName)
 	}
-	var shards []entry.ShardName
+	eventTypes := map[entry.ShardName][]string{}
 	for _, shard := range request.shards {
 		covered, err := app.logClient.AddPredecessors(command.Context(), []entry.ShardName{shard})
 		if err != nil {
 			return err
 		}
 		if len(covered) == 1 {
-			shards = append(shards, shard)
+			eventTypes[shard] = []string{holdtype.FormatType(request.name)}
 		}
 	}
-	return app.appendHoldEvents(command.Context(), request, holdtype.FormatType(request.name), shards)
+	return app.appendHoldEvents(command.Context(), request, holdtype.FormatType(request.name), eventTypes)
 }
 
 // listOpenHolds returns the holds that `get` shows for the key in any of the request's shards. The merged answer omits a
@@ -158,7 +178,7 @@ func (app *application) listOpenHolds(command *cobra.Command, request *holdReque
 		}
 		for _, hold := range shipment.Holds {
 			if !slices.ContainsFunc(holds, func(listed custody.Hold) bool {
-				return listed.Name == hold.Name && listed.Key == hold.Key && listed.Shard == hold.Shard
+				return listed.Name == hold.Name && listed.Key == hold.Key && listed.Shard == hold.Shard && listed.Position == hold.Position
 			}) {
 				holds = append(holds, hold)
 			}
@@ -172,16 +192,21 @@ func (app *application) releaseHold(command *cobra.Command, request *holdRequest
 	if err != nil {
 		return err
 	}
-	var shards []entry.ShardName
+	eventTypes := map[entry.ShardName][]string{}
 	for _, hold := range holds {
-		if hold.Name == request.name && epcis.NormalizeIdentifier(hold.Key) == request.key && !slices.Contains(shards, hold.Shard) {
-			shards = append(shards, hold.Shard)
+		eventType := holdtype.FormatReleaseType(request.name)
+		if request.containerKey != "" {
+			eventType = hold.FormatInheritedReleaseType()
+		}
+		isSelected := hold.Name == request.name && epcis.NormalizeIdentifier(hold.Key) == cmp.Or(request.containerKey, request.key)
+		if isSelected && !slices.Contains(eventTypes[hold.Shard], eventType) {
+			eventTypes[hold.Shard] = append(eventTypes[hold.Shard], eventType)
 		}
 	}
-	if len(shards) == 0 {
+	if len(eventTypes) == 0 {
 		return newMissingHoldError(request, holds)
 	}
-	return app.appendHoldEvents(command.Context(), request, holdtype.FormatReleaseType(request.name), shards)
+	return app.appendHoldEvents(command.Context(), request, holdtype.FormatReleaseType(request.name), eventTypes)
 }
 
 func newMissingHoldError(request *holdRequest, holds []custody.Hold) error {
@@ -192,23 +217,36 @@ func newMissingHoldError(request *holdRequest, holds []custody.Hold) error {
 		for _, hold := range holds[:min(len(holds), maxListedCount)] {
 			listed = append(listed, fmt.Sprintf("%q on %.80q in %s", hold.Name, hold.Key, hold.Shard))
 		}
-		description = fmt.Sprintf("its %d open holds include %s. A container's hold is released under the container's key", len(holds), strings.Join(listed, ", "))
+		description = fmt.Sprintf("its %d open holds include %s. A container's hold is released under the container's key, or for one shipment with --%s",
+			len(holds), strings.Join(listed, ", "), inheritedFromFlag)
 	}
-	return entry.Errorf(entry.CodeNotFound, "%.80q has no hold of its own with the name %.80q in %s; %s", request.key, request.name, request.country, description)
+	origin := "of its own"
+	if request.containerKey != "" {
+		origin = fmt.Sprintf("from %.80q", request.containerKey)
+	}
+	return entry.Errorf(entry.CodeNotFound, "%.80q has no hold %s with the name %.80q in %s; %s", request.key, origin, request.name, request.country, description)
 }
 
-// appendHoldEvents prints the receipts only if every shard has saved the event.
-func (app *application) appendHoldEvents(ctx context.Context, request *holdRequest, eventType string, shards []entry.ShardName) error {
+// appendHoldEvents appends one entry to each shard of eventTypes, and prints the receipts only if all are saved.
+// It reports them under eventType, which the types of inherited releases only start with.
+func (app *application) appendHoldEvents(ctx context.Context, request *holdRequest, eventType string, eventTypes map[entry.ShardName][]string) error {
+	shards := slices.Sorted(maps.Keys(eventTypes))
 	payload, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
 	results := client.MapShards(shards, func(shard entry.ShardName) client.Result {
-		events := []entry.Event{entry.NewEvent(eventType, []byte(request.key), payload)}
+		var events []entry.Event
+		for _, shardType := range eventTypes[shard] {
+			events = append(events, entry.NewEvent(shardType, []byte(request.key), payload))
+		}
 		return app.logClient.AppendEntries(ctx, shard, entry.Entry{Kind: entry.KindEvents, Events: events})[0]
 	})
-	output, failedIndex := holdResult{Key: request.key, Type: eventType}, -1
+	output, failedIndex := holdResult{Key: request.key, Type: eventType, InheritedFrom: request.containerKey}, -1
 	lines := []string{fmt.Sprintf("%s of %s", quoteUnprintable(eventType), quoteUnprintable(request.key))}
+	if request.containerKey != "" {
+		lines[0] += ", inherited from " + quoteUnprintable(request.containerKey)
+	}
 	for index, result := range results {
 		if result.Outcome == client.Saved {
 			output.Receipts, lines = append(output.Receipts, result.Receipt), append(lines, newResultLine(shards[index], result).String())

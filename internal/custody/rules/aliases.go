@@ -14,5 +14,5 @@ func ListAliases(shardID entry.Hash, aliasKey string, encoded []byte) (spellings
 			spellings = append(spellings, string(f.GetValue()))
 		}
 	}
-	return spellings, decoded.Facts.GetEvictedKinds()&(1<<aliasSpelling) == 0
+	return spellings, !decoded.Facts.hasEvictedKind(aliasSpelling)
 }

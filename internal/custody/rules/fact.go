@@ -52,6 +52,10 @@ const (
 	quantityDisassociated
 	// aliasSpelling has the payload of an alias, which only ListAliases checks.
 	aliasSpelling
+	// withdrawnLinkChange has the order of a fact with changesLink that a declaration has withdrawn, and that fact as its value.
+	withdrawnLinkChange
+	// inheritedRelease has the type of a holdtype.InheritedRelease.
+	inheritedRelease
 	factKindCount
 
 	// evictedFlag marks a fact that replaces the evicted ones of a kind. It has the order of the
@@ -134,6 +138,12 @@ func (k factKind) startsLink() bool   { return k == aggregated || k == associate
 func (k factKind) addsQuantity() bool { return k == quantityAggregated || k == quantityAssociated }
 func (k factKind) hasQuantity() bool  { return quantityAggregated <= k && k <= quantityDisassociated }
 func (k factKind) isPacking() bool    { return k.startsLink() || k.addsQuantity() }
+func (k factKind) isEmptying() bool   { return k == aggregationEmptied || k == associationEmptied }
+
+// changesLink reports a packing, an unpacking or an emptying.
+func (k factKind) changesLink() bool {
+	return aggregated <= k && k <= associationEmptied || k.hasQuantity() || k == repeatedLink
+}
 
 func (s *statement) appendFact(buffer []byte, kind factKind, value string) []byte {
 	start := len(buffer)
@@ -186,10 +196,10 @@ func (l FactList) omitKind(kind factKind) (remaining FactList) {
 	return remaining
 }
 
-// HasParent reports whether the list has a packing, also by quantity.
+// HasParent reports whether the list has a packing, also by quantity or withdrawn.
 func (l FactList) HasParent() bool {
 	for f := range l.VisitFacts {
-		if f.GetKind().isPacking() {
+		if f.unwrapWithdrawn().GetKind().isPacking() {
 			return true
 		}
 	}
@@ -225,6 +235,8 @@ func (l FactList) GetEvictedKinds() (mask uint) {
 	}
 	return mask
 }
+
+func (l FactList) hasEvictedKind(kind factKind) bool { return l.GetEvictedKinds()&(1<<kind) != 0 }
 
 // findEvictionOrder returns the order after which the list has exactly the key's valid facts of kind,
 // or minOrder if it has them all. Up to it, some were evicted, or may repeat an evicted or withdrawn event.
@@ -333,6 +345,8 @@ func (s *statement) appendMergedFacts(buffer []byte, facts FactList, maxFactCoun
 			holderBuckets = f.GetValue()
 		} else if !s.removesFact(f) {
 			buffer = limiter.limitLastFact(append(buffer, f...), len(buffer))
+		} else if f.GetKind().changesLink() {
+			buffer = limiter.limitLastFact(appendWithdrawnLinkChange(buffer, f), len(buffer))
 		}
 	}
 	appendPending()

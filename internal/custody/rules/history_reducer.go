@@ -31,6 +31,9 @@ func (r *HistoryReducer) AddEvent(event *Event) {
 		s.Facts = appendAddressFact(s.Facts, firstParentEvent, parsed.order.logTime, parsed.order.address)
 	}
 	s.lastType, s.LastPayload.Data = bytes.Clone(s.lastType), bytes.Clone(s.LastPayload.Data)
+	if release := parseInheritedRelease(event); release != nil {
+		s.Facts = release.appendFact(s.Facts, inheritedRelease, event.Type)
+	}
 	for _, claim := range parsed.claims[:parsed.claimCount] {
 		s.Facts = parsed.appendFact(s.Facts, claim.kind, claim.value)
 	}

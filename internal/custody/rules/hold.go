@@ -19,11 +19,12 @@ const (
 type Hold struct {
 	// Name is empty for the hold without a name.
 	Name string
-	// Key is the shipment, or the container around it, that the hold is on.
+	// Key is the shipment, or the present or former container around it, that the hold is on.
 	Key string
-	// The remaining fields are those of the entry that opened the hold. Time is the log's.
+	// The remaining fields are those of the event that opened the hold. Time is the log's.
 	Shard    entry.ShardName
 	Position uint64
+	Index    int
 	Time     time.Time
 	Grant    uint64
 	Subject  string
@@ -51,15 +52,25 @@ func applyHoldEvent(encoded []byte, event *Event) []byte {
 		return encoded
 	}
 	holds, _ := holdtype.ApplyChange(DecodeHolds(encoded, ""), name, change, func(hold Hold) string { return hold.Name }, func(name string) Hold {
-		return Hold{Name: name, Position: event.Position, Time: event.Timestamp, Grant: event.Grant, Subject: event.Subject, Issuers: event.Issuers}
+		return Hold{Name: name, Position: event.Position, Index: event.Index, Time: event.Timestamp, Grant: event.Grant, Subject: event.Subject, Issuers: event.Issuers}
 	})
 	return EncodeHolds(holds)
+}
+
+// parseInheritedRelease returns the statement of the event's type, or nil unless that is a holdtype.InheritedRelease.
+func parseInheritedRelease(event *Event) *statement {
+	if !holdtype.IsInheritedRelease(event.Type) {
+		return nil
+	}
+	release := newStatement(event)
+	release.addClaim(inheritedRelease, event.Type)
+	return &release
 }
 
 // EncodeHolds is the inverse of DecodeHolds.
 func EncodeHolds(holds []Hold) (buffer []byte) {
 	for _, hold := range holds {
-		buffer = binary.AppendUvarint(codec.AppendBytes(buffer, hold.Name), hold.Position)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(codec.AppendBytes(buffer, hold.Name), hold.Position), uint64(hold.Index))
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(hold.Time.UnixMicro())), hold.Grant)
 		buffer = codec.AppendList(codec.AppendBytes(buffer, hold.Subject), hold.Issuers, func(buffer []byte, issuer entry.Issuer) []byte {
 			return codec.AppendBytes(binary.AppendUvarint(buffer, issuer.Grant), issuer.Subject)
@@ -72,8 +83,8 @@ func EncodeHolds(holds []Hold) (buffer []byte) {
 func DecodeHolds(encoded []byte, key string) (holds []Hold) {
 	for input := codec.NewReader(encoded); input.HasMore() && input.GetError() == nil; {
 		holds = append(holds, Hold{
-			Name: input.ReadString(), Key: key, Position: input.ReadUvarint(), Time: ConvertTime(int64(input.ReadUvarint())),
-			Grant: input.ReadUvarint(), Subject: input.ReadString(),
+			Name: input.ReadString(), Key: key, Position: input.ReadUvarint(), Index: int(input.ReadUvarint()),
+			Time: ConvertTime(int64(input.ReadUvarint())), Grant: input.ReadUvarint(), Subject: input.ReadString(),
 			Issuers: codec.ReadList(&input, entry.MaxDepth+1, func(input *codec.Reader) entry.Issuer {
 				return entry.Issuer{Grant: input.ReadUvarint(), Subject: input.ReadString()}
 			}),

@@ -23,7 +23,8 @@ type Merger struct {
 	// Shipments is indexed by normalized key.
 	Shipments  map[string]*MergedRow
 	loadedKeys map[string]bool
-	// FollowsQuantities also loads the parents that have some of a class. Only its holds depend on them.
+	// FollowsQuantities also loads the parents on which only holds depend: those of a class, and those of withdrawn packings.
+	// Without it, an answer has only the holds of the shipment and of the containers that it is still linked to.
 	FollowsQuantities bool
 	// relatedKeys are the parents and children of the rows added since the last read.
 	relatedKeys []string
@@ -32,6 +33,9 @@ type Merger struct {
 	// linkedRows collects resolver.linkedRows, and checkedRows the results of TakeUncheckedKeys.
 	linkedRows, checkedRows map[RowAddress]bool
 	keyErasures             map[string][]shardErasure
+	// resolvedHolds has the results of ResolveHolds, with nil for a hold that has ended. unresolvedHolds is its next input.
+	resolvedHolds   map[holdAddress]*Hold
+	unresolvedHolds []Hold
 	// resolver caches the facts of parents between answers, until the rows change.
 	resolver Resolver
 }
@@ -138,9 +142,7 @@ func (m *Merger) AddRows(rows StoredRows) error {
 	changedRows := map[*MergedRow]bool{}
 	defer func() {
 		for merged := range changedRows {
-			if merged.FinishMerge(); m.FollowsQuantities {
-				m.relatedKeys = slices.AppendSeq(m.relatedKeys, maps.Keys(new(Resolver).getEffectiveState(&merged.State).Facts.groupQuantityFacts()))
-			}
+			merged.FinishMerge()
 		}
 	}()
 	for _, row := range rows.Rows {
@@ -152,8 +154,8 @@ func (m *Merger) AddRows(rows StoredRows) error {
 			m.relatedKeys = append(m.relatedKeys, string(child))
 		}
 		for f := range added.Facts.VisitFacts {
-			if f.StartsLink() {
-				m.relatedKeys = append(m.relatedKeys, string(f.GetValue()))
+			if f.StartsLink() || m.FollowsQuantities && f.unwrapWithdrawn().GetKind().isPacking() {
+				m.relatedKeys = append(m.relatedKeys, string(f.unwrapWithdrawn().GetValue()))
 			}
 		}
 		if len(row.State) > 0 {
@@ -237,7 +239,11 @@ func (r *MergedRow) FinishMerge() {
 
 func (l FactList) isWellFormed() bool {
 	for len(l) >= factHeaderSize && len(l) >= fact(l).getSize() {
-		l = l[fact(l).getSize():]
+		f := fact(l[:fact(l).getSize()])
+		if value := f.GetValue(); f.GetKind() == withdrawnLinkChange && (len(value) < factHeaderSize || len(value) != fact(value).getSize()) {
+			return false
+		}
+		l = l[len(f):]
 	}
 	return len(l) == 0
 }
@@ -261,6 +267,9 @@ func mergeFacts(a, b FactList) (merged FactList) {
 		kind := f.GetKind()
 		_, hasWithdrawal := firstIndexes[eventFact{f.getDigest(), Withdrawal}]
 		isRepeated, isWithdrawn := firstIndexes[eventFact{f.getDigest(), kind}] != index, hasWithdrawal && kind != Withdrawal
+		if f.hasIdentity() && isWithdrawn && kind.changesLink() {
+			merged = appendWithdrawnLinkChange(merged, f)
+		}
 		switch {
 		case !f.hasIdentity(), !isRepeated && !isWithdrawn:
 			merged = append(merged, f...)
@@ -273,26 +282,26 @@ func mergeFacts(a, b FactList) (merged FactList) {
 	return merged
 }
 
-// GetShipment returns the custody of a loaded key, or nil if its rows in memory have neither an
-// event nor a hold.
+// GetShipment returns the custody of a loaded key, or nil if it has neither an event in memory nor a hold.
 func (m *Merger) GetShipment(key string) *Shipment {
 	row := m.findRow(key)
 	isLive := row.isInMemory && row.EventCount != 0
-	if !isLive && len(row.openHolds) == 0 {
+	if m.unresolvedHolds = nil; !isLive && len(row.openHolds) == 0 && (!m.FollowsQuantities || len(row.Addresses) == 0) {
 		return nil
 	}
 	r, key := &m.resolver, epcis.NormalizeIdentifier(key)
 	r.Rows, r.IncompleteKeys, r.keyErasures, r.followsQuantities = m, nil, m.keyErasures, m.FollowsQuantities
+	defer func() { m.IncompleteKeys = append(m.IncompleteKeys, r.IncompleteKeys...) }()
+	holds := m.listHolds(key)
+	if !isLive && len(row.openHolds) == 0 && len(holds) == 0 {
+		return nil
+	}
 	shipment := r.buildShipment(key, &row.State)
 	m.addLinkedRows(r.linkedRows)
-	if !isLive {
-		// Erasure has removed the key from memory, so no list of holdings can have it.
+	if shipment.Holds = holds; !isLive {
+		// The key has left memory, so no list of holdings can have it.
 		shipment.Holder, shipment.HolderTime = "", time.Time{}
 	}
-	for _, ancestor := range r.listAncestry(key) {
-		shipment.Holds = append(shipment.Holds, m.findRow(ancestor).openHolds...)
-	}
-	m.IncompleteKeys = append(m.IncompleteKeys, r.IncompleteKeys...)
 	shipment.Key, shipment.Shard, shipment.Rows, shipment.IsOnCustomsHold = row.Addresses[0].Key, row.Addresses[0].Shard, row.Addresses, len(shipment.Holds) > 0
 	return shipment
 }

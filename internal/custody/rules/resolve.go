@@ -206,29 +206,33 @@ func (r *Resolver) searchHandOvers(key string, shipment *State, endsUncertainLin
 	return latest, hasUncertainLink
 }
 
+// listCurrentParents returns the keys that key is in. isParent is that of getLinks.
+func (r *Resolver) listCurrentParents(key string, isParent bool) (parentKeys []string) {
+	row := r.getState(key)
+	links, gaps := r.getLinks(key, row, isParent)
+	for _, l := range links {
+		if l.end == maxOrder {
+			parentKeys = append(parentKeys, l.parentKey)
+		}
+	}
+	if r.followsQuantities {
+		parentKeys = append(parentKeys, r.listQuantityParents(key, row)...)
+	}
+	for _, gap := range gaps {
+		if gap.isLatest {
+			r.IncompleteKeys = append(r.IncompleteKeys, gap.key)
+		}
+	}
+	return parentKeys
+}
+
 // listAncestry returns key and the keys of the shipment's current ancestors, the innermost first.
 func (r *Resolver) listAncestry(key string) []string {
 	keys, isListed := []string{key}, map[string]bool{key: true}
 	for index := 0; index < len(keys); index++ {
-		row := r.getState(keys[index])
-		links, gaps := r.getLinks(keys[index], row, index != 0)
-		var parentKeys []string
-		for _, l := range links {
-			if l.end == maxOrder {
-				parentKeys = append(parentKeys, l.parentKey)
-			}
-		}
-		if r.followsQuantities {
-			parentKeys = append(parentKeys, r.listQuantityParents(keys[index], row)...)
-		}
-		for _, parentKey := range parentKeys {
+		for _, parentKey := range r.listCurrentParents(keys[index], index != 0) {
 			if !isListed[parentKey] {
 				keys, isListed[parentKey] = append(keys, parentKey), true
-			}
-		}
-		for _, gap := range gaps {
-			if gap.isLatest {
-				r.IncompleteKeys = append(r.IncompleteKeys, gap.key)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ type Shipment struct {
 	// Holder is empty if it is unknown. HolderTime is the event time of its hand-over, or zero.
 	Holder     string
 	HolderTime time.Time
-	// Holds are the open holds on the shipment and on the containers around it.
+	// Holds are the open holds on the shipment, and those that it has inherited from present and former containers.
 	// IsOnCustomsHold reports that there is one.
 	Holds           []Hold
 	IsOnCustomsHold bool

@@ -52,9 +52,14 @@ func (s *statement) setEventTime(eventTime time.Time) {
 	s.order.Time = min(s.order.Time, s.statedTime)
 }
 
-func parseStatement(event *Event) (s statement) {
+// newStatement returns a statement without claims, at the event's log time.
+func newStatement(event *Event) statement {
 	logTime := event.Timestamp.UnixMicro()
-	s.order, s.statedTime = eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, logTime
+	return statement{order: eventOrder{logTime, logTime, event.Position*entry.MaxEvents + uint64(event.Index)}, statedTime: logTime}
+}
+
+func parseStatement(event *Event) (s statement) {
+	s = newStatement(event)
 	if event.IsErased {
 		s.isParent = true
 		if _, change := ParseHoldType(event.Type); change == 0 {
