@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/view"
+	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
 
 // deliverLinkChange packs or unpacks, mostly along a hierarchy of modelKeys, so that chains of links form and end often.
@@ -66,4 +68,65 @@ func TestInheritedHoldsMatchModel(t *testing.T) {
 		m.compareViews(t)
 		m.compareMergedShards(t)
 	})
+}
+
+func TestOnlyAReleaseLiftsAnInheritedHold(t *testing.T) {
+	packing := formatPacking("ADD", "urn:tote", "urn:box")
+	for name, escape := range map[string]func(c custodyTester){
+		"unpacking":           func(c custodyTester) { c.appendEPCISAt(3, formatPacking("DELETE", "urn:tote", "urn:box")) },
+		"emptying":            func(c custodyTester) { c.appendEPCISAt(3, formatPacking("DELETE", "urn:tote", "")) },
+		"repacking":           func(c custodyTester) { c.appendEPCISAt(3, formatPacking("ADD", "urn:other", "urn:box")) },
+		"declaration":         func(c custodyTester) { c.appendEPCISAt(2, packing+errorDeclaration) },
+		"release of own hold": func(c custodyTester) { c.Append("urn:box", "customs_release.vet", `{}`) },
+		"expiry":              func(c custodyTester) { c.expireRows("urn:box", "urn:item") },
+		"eviction": func(c custodyTester) {
+			for trip := range MaxFactCount + 1 {
+				c.appendEPCISAt(3+trip, formatPacking("ADD", fmt.Sprint("urn:other", trip), "urn:box"))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTester(t)
+			c.appendEPCISAt(1, formatPacking("ADD", "urn:box", "urn:item"))
+			c.appendEPCISAt(2, packing)
+			c.Append("urn:tote", "customs_hold.vet", `{}`)
+			escape(c)
+			c.requireHold("urn:box", true)
+			c.EraseEvent("urn:box", c.Append("urn:box", c.getShipment("urn:box").Holds[0].FormatInheritedReleaseType(), `{}`), 0)
+			c.Append("urn:box", "scanned", `{}`)
+			c.requireHold("urn:box", false)
+			c.requireHold("urn:item", true)
+			c.Append("urn:tote", "customs_release.vet", `{}`)
+			c.Append("urn:item", "scanned", `{}`)
+			c.requireHold("urn:item", false)
+		})
+	}
+}
+
+// BenchmarkGetOfAReusedCrate packs a crate into a new container for each trip. The first container keeps a hold from after its trip.
+func BenchmarkGetOfAReusedCrate(b *testing.B) {
+	for _, tripCount := range []int{1, 30, 200, 2000} {
+		tester := viewtest.New(b, NewDefinition())
+		appendEvent := func(trip int, key string) {
+			tester.Append(key, "packing", fmt.Sprintf(`{"eventTime":"2025-01-01T00:00:%02d.%04dZ",%s}`, trip/1000, trip%1000, formatPacking("ADD", fmt.Sprint("urn:container", trip), "urn:crate")))
+		}
+		for trip := range tripCount + 1 {
+			appendEvent(trip, fmt.Sprint("urn:container", trip))
+			appendEvent(trip, "urn:crate")
+		}
+		tester.Append("urn:container0", "customs_hold", `{}`)
+		tester.Append("urn:crate", "loaded", `{"holder":"urn:carrier"}`)
+		for _, key := range []string{"urn:crate", "urn:item"} {
+			tester.Append(key, "packing", `{"eventTime":"2025-01-02T00:00:00Z",`+formatPacking("ADD", "urn:crate", "urn:item")+`}`)
+		}
+		for _, key := range []string{"urn:crate", "urn:item"} {
+			b.Run(fmt.Sprintf("trips=%d/%s", tripCount, key), func(b *testing.B) {
+				for b.Loop() {
+					if shipment, _, err := GetShipment(b.Context(), tester.View, viewtest.Shard, key, 0); err != nil || shipment.IsOnCustomsHold {
+						b.Fatalf("GetShipment(%q) = %+v, %v; expected no hold", key, shipment, err)
+					}
+				}
+			})
+		}
+	}
 }

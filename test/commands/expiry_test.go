@@ -90,8 +90,8 @@ func TestRecreatedRowsKeepTheirContainersHoldsAndHolders(t *testing.T) {
 			t.Errorf("%s has state %+v, expected a hold, container urn:pallet and holder importer", source, state)
 		}
 	}
-	if answer := queryViews("get", "nl/*", "urn:carton"); answer.Found {
-		t.Errorf("the expired carton has state %+v, expected no row", answer.State)
+	if answer := queryViews("get", "nl/*", "urn:carton"); !answer.State.CustomsHold || answer.State.Holder != "" {
+		t.Errorf("the expired carton has state %+v, expected its hold and no holder", answer.State)
 	}
 	const lateHandOver = `{"holder":"carrier","eventTime":"2026-01-05T00:00:00Z"}`
 	appendEvent("nl/ams", "urn:carton", "scanned", lateHandOver)

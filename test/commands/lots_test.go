@@ -34,8 +34,14 @@ func TestLotShowsItsPackingsAndItsContainersHolds(t *testing.T) {
 		t.Errorf("erase returned %v, expected a refusal that names the hold", result)
 	}
 	importPacking("nl/ams", "DELETE", "CSQU3054383", 3, 300)
+	renewHold := func() {
+		cluster.MustRun(`{"key":"CSQU3054383","type":"customs_release.vet"}`+"\n"+`{"key":"CSQU3054383","type":"customs_hold.vet"}`, "append", "nl/rtm")
+	}
+	renewHold()
 	requireHold("nl/*", true)
 	importPacking("nl/ams", "DELETE", "CSQU3054383", 4, 500)
+	requireHold("nl/*", true)
+	renewHold()
 	requireHold("nl/*", false)
 	requireHold("nl/rtm", true)
 }

@@ -341,11 +341,12 @@ func (s *statement) appendMergedFacts(buffer []byte, facts FactList, maxFactCoun
 		if pending != nil && f.GetOrder().isBefore(s.order) {
 			appendPending()
 		}
-		if f.GetKind() == EvictedHolders {
+		switch {
+		case f.GetKind() == EvictedHolders:
 			holderBuckets = f.GetValue()
-		} else if !s.removesFact(f) {
+		case !s.removesFact(f):
 			buffer = limiter.limitLastFact(append(buffer, f...), len(buffer))
-		} else if f.GetKind().changesLink() {
+		case f.GetKind().changesLink():
 			buffer = limiter.limitLastFact(appendWithdrawnLinkChange(buffer, f), len(buffer))
 		}
 	}
