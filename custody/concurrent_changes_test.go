@@ -58,17 +58,20 @@ func TestHoldingsCoverReusedKeysThatChangeDuringTheCall(t *testing.T) {
 					testutil.Must(v.Get(t.Context(), viewtest.Shard, nil, position))
 				}
 			}
-			page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 2*toteCount))
-			var expected []string
-			for number := range 2 * toteCount {
-				key := fmt.Sprint([]string{"item", "tote"}[number/toteCount], number%toteCount)
-				shipments, _, err := readShipments(t.Context(), v, viewtest.Shard, []string{key}, ReadOptions{MinPosition: page.Position, IsExactPosition: true})
-				if testutil.RequireNoError(t, err); shipments[0] != nil && shipments[0].Holder == "carrier" {
-					expected = append(expected, key)
+			for callIndex := range toteCount {
+				page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 2*toteCount))
+				var expected []string
+				for number := range 2 * toteCount {
+					key := fmt.Sprint([]string{"item", "tote"}[number/toteCount], number%toteCount)
+					shipments, err := readShipments(t.Context(), v, viewtest.Shard, []string{key}, ReadOptions{MinPosition: page.Position, IsExactPosition: true})
+					if testutil.RequireNoError(t, err); shipments[0] != nil && shipments[0].Holder == "carrier" {
+						expected = append(expected, key)
+					}
 				}
-			}
-			if !slices.Contains(expected, "tote1") || !slices.Equal(page.Keys, expected) {
-				t.Errorf("Keys = %v at position %d, expected %v, with tote1", page.Keys, page.Position, expected)
+				if callIndex != 0 && !slices.Contains(expected, "tote1") || !slices.Equal(page.Keys, expected) {
+					t.Errorf("Keys = %v at position %d, expected %v, with tote1 after the first call", page.Keys, page.Position, expected)
+				}
+				source.onSearch()
 			}
 		})
 	}
@@ -101,7 +104,7 @@ func checkChildKeysDuringAnExpiry(t *testing.T, isHashed bool, expectedKeys stri
 	})
 	expireRows := source.onSearch
 	source.onSearch = func() {}
-	testutil.Must(refreshHistory(t.Context(), v, viewtest.Shard, position))
+	testutil.Must(ListCandidatesAfter(t.Context(), v, viewtest.Shard, "carrier", "", position, 1))
 	source.onSearch, position = expireRows, source.Log.Admin.AppendEvent("scanned", "unrelated", `{}`)
 	source.Publish()
 	key := "container"
@@ -128,7 +131,7 @@ func TestChildKeysKeepAChildWhoseEventsAreErasedDuringEveryRefresh(t *testing.T)
 	v := testutil.Must(view.OpenSources(NewDefinition(), map[entry.ShardName]viewsource.Source{viewtest.Shard: source},
 		view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute}))
 	t.Cleanup(func() { _ = v.Close() })
-	testutil.Must(refreshHistory(t.Context(), v, viewtest.Shard, position))
+	testutil.Must(ListCandidatesAfter(t.Context(), v, viewtest.Shard, "carrier", "", position, 1))
 	var mutex sync.Mutex
 	source.onSearch = func() {
 		mutex.Lock()

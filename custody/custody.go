@@ -27,7 +27,7 @@ func NewDefinition() view.Definition {
 		IsPinned:          rules.HasLateFinalEvent,
 		LocatePayload:     rules.LocateLastPayload,
 		TracksRemovedKeys: true,
-		NewIndex:          func() view.Index { return &index{} },
+		NewIndex:          func() view.Index { return &index{fullRowFactCount: fullRowFactCount} },
 	}
 }
 
@@ -37,15 +37,4 @@ func reduceEvent(encoded []byte, event *view.Event) ([]byte, error) {
 
 func reduceWithLimit(encoded []byte, event *view.Event, maxFactCount int) ([]byte, error) {
 	return rules.Reduce(encoded, (*rules.Event)(event), maxFactCount)
-}
-
-// viewHistoryReducer is a view.HistoryReducer.
-type viewHistoryReducer struct{ rules.HistoryReducer }
-
-func (r *viewHistoryReducer) AddEvent(event *view.Event) {
-	r.HistoryReducer.AddEvent((*rules.Event)(event))
-}
-
-func newHistoryReducer(keepsAllFacts bool) *viewHistoryReducer {
-	return &viewHistoryReducer{rules.HistoryReducer{KeepsAllFacts: keepsAllFacts}}
 }

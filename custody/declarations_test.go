@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
-	"github.com/ridgeway-exchange/chainlog/view"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
 
@@ -171,10 +171,10 @@ func TestStoredCorrectionInAnyShardMakesTheHolderUnknown(t *testing.T) {
 	events := []string{formatReceipt(`"epcList":["a","b"]`, "seller"), abc, abc + errorDeclaration, formatTransactions("a", "b")}
 	for _, keepsAllFacts := range []bool{false, true} {
 		for shardMask := range 1 << len(events) {
-			reducers := [2]*viewHistoryReducer{newHistoryReducer(keepsAllFacts), newHistoryReducer(keepsAllFacts)}
+			reducers := [2]rules.HistoryReducer{{KeepsAllFacts: keepsAllFacts}, {KeepsAllFacts: keepsAllFacts}}
 			for index, expected := range []string{"seller", "buyer", "seller", ""} {
 				event := slices.Collect(c.mapEPCIS(1, events[index]))[1]
-				reducers[shardMask>>index&1].AddEvent(&view.Event{
+				reducers[shardMask>>index&1].AddEvent(&rules.Event{
 					Key: []byte("b"), Type: event.Type, Payload: detailsHashPattern.ReplaceAll(event.Payload, []byte("$1")), Position: uint64(index + 1), Timestamp: time.Unix(2e9, 0),
 				})
 				var merger Merger

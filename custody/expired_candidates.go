@@ -2,9 +2,6 @@ package custody
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -25,103 +22,45 @@ func ListExpiredCandidates(ctx context.Context, v *view.View, minPositions view.
 	if len(minPositions) < 2 {
 		return ExpiredCandidates{}, entry.Errorf(entry.CodeInvalidArgument, "the query has %d distinct shards; expected at least 2", len(minPositions))
 	}
-	for {
-		join, positions, err := openJoin(ctx, v, minPositions)
-		if join == nil {
-			return ExpiredCandidates{Positions: positions}, err
+	positions, hasRemoved := view.Positions{}, false
+	for shard, minPosition := range minPositions {
+		// The position is read first, so that no removal up to it is missed.
+		row, err := v.Get(ctx, shard, nil, minPosition)
+		if positions[shard] = row.Position; err == nil && !hasRemoved {
+			hasRemoved, err = hasRemovedKeys(ctx, v, shard, row.Position)
 		}
-		startMaintenance(v, slices.Sorted(maps.Keys(minPositions)))
-		traversal := &joinTraversal{join: join, party: epcis.NormalizeIdentifier(party)}
-		if candidates, err := traversal.listCandidates(ctx, positions); !errors.Is(err, errHistoryDiscarded) {
-			return candidates, err
-		}
-	}
-}
-
-// joinTraversal visits, in steps, the keys that may have a hand-over to party in any shard of a joinIndex, and their descendants.
-type joinTraversal struct {
-	join  *joinIndex
-	party string
-	// pending has the unvisited rows of each member, and last the unvisited shipments of the joinIndex.
-	pending [][]entry.KeyHash
-	// visitedKeys maps to true the keys of the result.
-	visitedKeys map[string]bool
-	// movedKeys have lost facts since before the refresh, so the indexes may lack their holders and parents.
-	movedKeys []string
-}
-
-func (t *joinTraversal) listCandidates(ctx context.Context, minPositions view.Positions) (result ExpiredCandidates, err error) {
-	j := t.join
-	j.mutex.Lock()
-	j.traversals = append(j.traversals, t)
-	j.mutex.Unlock()
-	defer func() {
-		j.mutex.Lock()
-		defer j.mutex.Unlock()
-		j.traversals = slices.DeleteFunc(j.traversals, func(other *joinTraversal) bool { return other == t })
-	}()
-	err = j.refreshKeys(ctx, minPositions)
-	for hasMore := true; hasMore && err == nil; {
-		result.Positions, err = j.updateFrozen(ctx, minPositions, func(reader *view.Reader) { hasMore = t.runStep(reader) })
-		if hasMore && err == nil && ctx.Err() != nil {
-			err = entry.Errorf(entry.CodeTimeout, "the expired candidates of %q were incomplete after %d keys: %v", t.party, len(t.visitedKeys), ctx.Err())
+		if err != nil {
+			return ExpiredCandidates{}, err
 		}
 	}
+	if !hasRemoved {
+		return ExpiredCandidates{Positions: positions}, nil
+	}
+	terms := listPossibleHolderTerms(epcis.NormalizeIdentifier(party))
+	index, err := readKeyIndex(ctx, v, candidateIndex, positions, terms...)
 	if err != nil {
 		return ExpiredCandidates{}, err
 	}
-	for key, isListed := range t.visitedKeys {
-		if isListed {
-			result.Keys = append(result.Keys, key)
-		}
+	defer index.Release()
+	for shard := range positions {
+		positions[shard] = index.Version.GetPosition(shard)
 	}
-	return result, nil
+	return ExpiredCandidates{positions, index.State.listExpiredDescendants(append(terms, withdrawalTerm))}, nil
 }
 
-func (t *joinTraversal) runStep(reader *view.Reader) (hasMore bool) {
-	j := t.join
-	if t.pending == nil {
-		t.pending, t.visitedKeys = make([][]entry.KeyHash, len(j.members)+1), map[string]bool{}
-		if len(j.shipments) != 0 {
-			for _, term := range listPossibleHolderTerms(t.party) {
-				t.addListed(term)
+// listExpiredDescendants returns the keys that have an expired row, among those under terms and their past and present descendants.
+func (x *keyIndex) listExpiredDescendants(terms []string) (keys []string) {
+	isVisited := map[string]bool{}
+	for ; len(terms) != 0; terms = terms[1:] {
+		for posting := range x.tree.ListPostings(terms[0], "") {
+			if isVisited[posting.Key] {
+				continue
+			}
+			isVisited[posting.Key], terms = true, append(terms, parentPrefix+posting.Key)
+			if _, data, _ := x.tree.GetOwner(posting.Key); data.hasExpiredRow {
+				keys = append(keys, posting.Key)
 			}
 		}
 	}
-	count := 0
-	for ; len(t.movedKeys) != 0 && count < rowsPerStep; t.movedKeys, count = t.movedKeys[1:], count+1 {
-		// The reader loads the ancestors of each listed key, so a moved key is also covered if only another one needs it.
-		if key := t.movedKeys[0]; j.isNeeded(reader, key) {
-			t.visitKey(key)
-			t.visitedKeys[key] = true
-		}
-	}
-	for ; count < rowsPerStep; count++ {
-		index := slices.IndexFunc(t.pending, func(keyHashes []entry.KeyHash) bool { return len(keyHashes) != 0 })
-		if index < 0 {
-			return false
-		}
-		keyHash := t.pending[index][0]
-		if t.pending[index] = t.pending[index][1:]; index < len(j.members) {
-			t.visitKey(j.members[index].index.normalizeKey(string(reader.GetByKeyHash(j.members[index].shard, keyHash).Key)))
-		} else if shipment := j.shipments[keyHash]; shipment != nil {
-			t.visitKey(shipment.key)
-		}
-	}
-	return true
-}
-
-func (t *joinTraversal) visitKey(key string) {
-	if _, isVisited := t.visitedKeys[key]; !isVisited && key != "" {
-		t.visitedKeys[key] = t.join.shipments[t.join.hashKey(key)] != nil
-		t.addListed(formatParentTerm(key))
-	}
-}
-
-func (t *joinTraversal) addListed(term string) {
-	for index, member := range t.join.members {
-		t.pending[index] = member.index.appendListed(t.pending[index], nil, term)
-	}
-	last := &t.pending[len(t.join.members)]
-	*last = slices.AppendSeq(*last, t.join.terms.ListKeyHashes(term))
+	return keys
 }

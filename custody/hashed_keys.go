@@ -18,17 +18,11 @@ const (
 	keyHashSize     = len(entry.KeyHash{})
 )
 
-// computeTermHash returns what follows parentPrefix and aliasPrefix in the terms of a normalized key.
+// computeTermHash returns the hash under which the indexes list the children and aliases of a normalized key.
 func computeTermHash[Key string | []byte](key Key) string {
 	termHash := entry.HashKey(entry.Hash{}, []byte(key))
 	return string(termHash[:])
 }
-
-func formatParentTerm[Key string | []byte](key Key) string {
-	return parentPrefix + computeTermHash(key)
-}
-
-func formatAliasTerm(key string) string { return aliasPrefix + computeTermHash(key) }
 
 func formatHashedKey(shardID entry.Hash, normalizedKey string) string {
 	keyHash := entry.HashKey(shardID, []byte(normalizedKey))
@@ -43,25 +37,25 @@ func parseHashedKey(key string) (keyHash entry.KeyHash, termHash string, isHashe
 	return entry.KeyHash([]byte(hashes)), hashes[keyHashSize:], true
 }
 
-// addHashedKeyMatches adds the ChildKeys of key if that is a hashed key. history is nil or locked for reading.
-func (s *rowSet) addHashedKeyMatches(reader *view.Reader, history *historyIndex, key string) {
+// addHashedKeyMatches adds the ChildKeys of key if that is a hashed key.
+func (s *rowSet) addHashedKeyMatches(reader *view.Reader, key string) {
 	keyHash, termHash, isHashed := parseHashedKey(key)
-	if !isHashed {
+	if !isHashed || s.options.report != nil {
 		return
 	}
-	getIndex := reader.GetPartialIndex
-	if s.options.ListsChildren || reader.MayHaveUnlistedSpellings(s.shard) {
-		getIndex = reader.GetKeyIndex
+	if s.hadLevel1 {
+		// The index lacks a row that an erasure has removed from the view's snapshot.
+		reader.GetKeyIndex(s.shard)
 	}
-	keyIndex := getIndex(s.shard).(*index)
-	keyHashes := keyIndex.appendListed([]entry.KeyHash{keyHash}, nil, aliasPrefix+termHash)
-	if s.options.ListsChildren {
-		keyHashes = keyIndex.appendListed(keyHashes, history, parentPrefix+termHash)
+	if match := reader.GetByKeyHash(s.shard, keyHash).Key; len(match) != 0 {
+		s.childKeys[key] = append(s.childKeys[key], match)
 	}
-	rows := &shardRows{reader: reader, shard: s.shard, history: history}
-	for _, listed := range keyHashes {
-		if match, _ := rows.getByKeyHash(listed); match != "" {
-			s.childKeys[key] = append(s.childKeys[key], []byte(match))
+	for _, alias := range s.index.listAliases(termHash) {
+		if match := reader.Get(s.shard, []byte(alias)).Key; len(match) != 0 {
+			s.childKeys[key] = append(s.childKeys[key], match)
 		}
+	}
+	if s.links != nil {
+		s.childKeys[key] = s.links.appendChildren(s.childKeys[key], hashedParentPrefix+termHash)
 	}
 }

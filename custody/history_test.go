@@ -63,10 +63,11 @@ func TestHoldingsReadNoHistoryOfReusedContainerThatPartyNeverHeld(t *testing.T) 
 	}
 }
 
-// Each such read adds to the time of every party's holdings.
 func TestHoldingsReadNoHistoryOfOftenPackedKeyThatPartyNeverHeld(t *testing.T) {
 	v, source, writer := openViewOfReusedTote(t, 0)
 	for number := range MaxFactCount + 1 {
+		source.Publish()
+		testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "importer", source.Log.GetPosition(), 5))
 		crate := fmt.Sprint("crate", number)
 		packing := fmt.Sprintf(`{"eventTime":"2020-01-03T00:00:%02dZ",%s}`, number, formatPacking("ADD", crate, "tray"))
 		writer.AppendEvents(writer.NewEvent("packing", crate, packing), writer.NewEvent("packing", "tray", packing))
@@ -76,11 +77,9 @@ func TestHoldingsReadNoHistoryOfOftenPackedKeyThatPartyNeverHeld(t *testing.T) {
 	if page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "importer", position, 5)); !slices.Equal(page.Keys, []string{"box"}) {
 		t.Fatalf("Keys = %v, expected only box", page.Keys)
 	}
-	var err error
 	if searchCount := source.searchCount.Load(); searchCount != 0 {
-		err = fmt.Errorf("%d searches of histories, expected none", searchCount)
+		t.Errorf("%d searches of histories, expected none", searchCount)
 	}
-	testutil.ExpectFailure(t, "searches of histories", err)
 }
 
 // So no view can list these holdings while the key's history is unavailable.

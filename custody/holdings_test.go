@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -22,6 +23,10 @@ func BenchmarkHoldingsPage(b *testing.B) {
 		}
 		tester.AppendEvents(viewtest.DefaultSubject, events...)
 	}
+	startTime := time.Now()
+	testutil.Must(ListHoldings(b.Context(), tester.View, viewtest.Shard, "carrier", 0, 1))
+	buildTime := time.Since(startTime)
+	defer b.ReportMetric(buildTime.Seconds(), "s/build")
 	for b.Loop() {
 		if page, err := ListHoldingsAfter(b.Context(), tester.View, viewtest.Shard, "carrier", "SHIP0500000", 0, pageSize); err != nil || len(page.Keys) != pageSize {
 			b.Fatalf("the page has %d keys, expected %d; error: %v", len(page.Keys), pageSize, err)
@@ -29,7 +34,7 @@ func BenchmarkHoldingsPage(b *testing.B) {
 	}
 }
 
-func TestHoldingsPageIsExactDespiteEntriesBetweenSteps(t *testing.T) {
+func TestHoldingsPageAgreesWithGetAfterEachChange(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const keyCount, parentCount = 4 * rowsPerStep, 4
 	c, random := newTester(t), rand.New(rand.NewPCG(1, 1))
@@ -49,24 +54,13 @@ func TestHoldingsPageIsExactDespiteEntriesBetweenSteps(t *testing.T) {
 		}
 	}
 	for round := range 100 {
-		var scan *holdingsScan
-		var page Holdings
-		for scan == nil || scan.hasLostPage() {
-			scan = &holdingsScan{shard: viewtest.Shard, party: "urn:carrier", maxCount: []int{1, 5, keyCount}[round%3]}
-			for !scan.isComplete() {
-				if scan.index == nil {
-					testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
-				}
-				scan.truncatePage()
-				appendChange()
-				testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
-			}
-			scan.stopScan()
-			page = testutil.Must(scan.confirmChanged(t.Context(), c.View, scan.buildPage(c.Get(keys[0]).Position)))
+		for range 1 + round%4 {
+			appendChange()
 		}
+		page := testutil.Must(ListHoldings(t.Context(), c.View, viewtest.Shard, "urn:carrier", 0, []int{1, 5, keyCount}[round%3]))
 		expected := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 			shipment, _, err := GetShipment(t.Context(), c.View, viewtest.Shard, key, 0)
-			return err != nil || shipment == nil || shipment.Holder != scan.party
+			return err != nil || shipment == nil || shipment.Holder != "urn:carrier"
 		})
 		if page.IsTruncated {
 			expected = expected[:max(len(page.Keys), 1)]
@@ -77,31 +71,24 @@ func TestHoldingsPageIsExactDespiteEntriesBetweenSteps(t *testing.T) {
 	}
 }
 
-func TestHoldingsPageOmitsKeyWhoseOnlyEventIsErasedBetweenSteps(t *testing.T) {
+func TestHoldingsOmitAKeyWhoseOnlyEventIsErased(t *testing.T) {
 	c := newTester(t)
 	position := c.Append("box", "loaded", `{"holder":"carrier"}`)
-	scan := &holdingsScan{shard: viewtest.Shard, party: "carrier", maxCount: 1}
-	testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0))
-	defer scan.stopScan()
-	testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
+	c.requireHoldings("carrier", "box")
 	c.EraseEvent("box", position, 0)
-	testutil.Must(c.View.ReadAt(t.Context(), view.Positions{viewtest.Shard: 0}, scan.runStep))
-	if keys := scan.buildPage(0).Keys; len(keys) != 0 {
-		t.Errorf("the page has keys %v, expected none", keys)
-	}
+	c.requireHoldings("carrier")
 }
 
-func TestHoldingsAreConfirmedAtThePositionOfTheirPage(t *testing.T) {
+func TestUnresolvedKeyIsResolvedAtThePositionOfItsPage(t *testing.T) {
 	c := newTester(t)
-	c.expireRows("expired")
-	scan := &holdingsScan{shard: viewtest.Shard, party: "carrier", maxCount: 10}
-	if testutil.RequireNoError(t, scan.prepareScan(t.Context(), c.View, 0)); scan.history == nil {
-		t.Fatal("scan.history is nil, expected the index of a shard with a removed key")
-	}
-	c.Append("box", "loaded", `{"holder":"carrier"}`)
-	page := testutil.Must(runScan(t.Context(), c.View, 0, scan))
+	c.expireRows("box")
+	position := c.Append("box", "loaded", `{"holder":"carrier"}`)
+	index := testutil.Must(readKeyIndex(t.Context(), c.View, holderIndex, view.Positions{viewtest.Shard: position}))
+	defer index.Release()
 	c.Append("box", "loaded", `{"holder":"importer"}`)
-	if confirmed := testutil.Must(scan.confirmChanged(t.Context(), c.View, page)); confirmed.Position != page.Position || !slices.Equal(confirmed.Keys, []string{"box"}) {
-		t.Errorf("the page is %+v, expected box at position %d", confirmed, page.Position)
+	testutil.RequireNoError(t, index.State.completeKeys(t.Context(), index, index.State.tree.ListKeys(unresolvedPrefix+anyHolderTerm)))
+	if keys := index.State.tree.ListKeys(holderPrefix + "carrier"); !slices.Equal(keys, []string{"box"}) {
+		t.Errorf("the carrier holds %v at position %d, expected box", keys, position)
 	}
+	c.requireHoldings("importer", "box")
 }

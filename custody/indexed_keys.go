@@ -3,7 +3,7 @@ package custody
 import (
 	"cmp"
 	"context"
-	"math"
+	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
@@ -30,55 +30,92 @@ type IndexedKeys struct {
 // Unless minPosition is 0, it omits the rows and packings after it, which the candidates at that position do not cover.
 // It waits and fails like [ListHoldingsAfter].
 func ListIndexedKeys(ctx context.Context, v *view.View, shard entry.ShardName, afterPosition, minPosition uint64, maxBytes int) (IndexedKeys, error) {
-	history, err := refreshHistory(ctx, v, shard, minPosition)
+	hasRemoved, err := hasRemovedKeys(ctx, v, shard, minPosition)
 	if err != nil {
 		return IndexedKeys{}, err
 	}
-	page, isListed, byteCount := IndexedKeys{NextPosition: afterPosition, MayHaveExpiredRows: history != nil}, map[string]bool{}, 0
-	maxPosition := cmp.Or(minPosition, math.MaxUint64)
-	var addKey func(rows *shardRows, key string)
-	addKey = func(rows *shardRows, key string) {
-		if key == "" || isListed[key] {
-			return
+	version, err := v.PinVersion(ctx, view.Positions{shard: minPosition})
+	if err != nil {
+		return IndexedKeys{}, err
+	}
+	defer version.Release()
+	list := &indexedKeyList{shard: shard, maxPosition: cmp.Or(minPosition, version.GetPosition(shard)), isListed: map[string]bool{}}
+	list.IndexedKeys = IndexedKeys{Position: version.GetPosition(shard), NextPosition: afterPosition, MayHaveExpiredRows: hasRemoved}
+	for isFirst := true; isFirst || list.NextPosition != 0 && list.byteCount < maxBytes; isFirst = false {
+		keys, err := list.takeKeys(ctx, version)
+		if err != nil {
+			return IndexedKeys{}, err
 		}
-		page.Keys, isListed[key], byteCount = append(page.Keys, key), true, byteCount+len(key)
-		for f := range rows.GetState(key).Facts.VisitFacts {
-			switch isLater := f.GetOrder().GetPosition() > maxPosition; {
-			case f.StartsLink() && !isLater:
-				addKey(rows, string(f.GetValue()))
-			case f.GetKind() == rules.Withdrawal && isLater && len(f.GetValue()) != 0:
-				page.CandidateKeys, byteCount = append(page.CandidateKeys, string(f.GetValue())), byteCount+len(f.GetValue())
-			}
+		merger, _, err := loadShipments(ctx, v, shard, keys, ReadOptions{version: version})
+		if err != nil {
+			return IndexedKeys{}, err
+		}
+		for _, key := range keys {
+			list.addKey(merger, key)
 		}
 	}
-	var creations []view.Creation
-	runStep := func(reader *view.Reader) error {
-		current := reader.GetIndex(shard).(*index)
-		rows := &shardRows{reader: reader, shard: shard, history: current.history.Load()}
-		defer rows.history.lockForReading()()
-		if len(creations) == 0 {
-			if creations = reader.ListCreationsAfter(shard, page.NextPosition); len(creations) == 0 {
-				page.NextPosition = 0
-			}
+	return list.IndexedKeys, nil
+}
+
+// indexedKeyList builds one page of ListIndexedKeys.
+type indexedKeyList struct {
+	IndexedKeys
+	shard       entry.ShardName
+	maxPosition uint64
+	// creations are the next rows after NextPosition.
+	creations []view.Creation
+	isListed  map[string]bool
+	byteCount int
+}
+
+// takeKeys returns the normalized keys of about rowsPerStep further rows, and advances NextPosition.
+func (l *indexedKeyList) takeKeys(ctx context.Context, version *view.Version) (keys []string, _ error) {
+	var taken []view.Creation
+	var restoredKeys []string
+	err := version.ReadRows(ctx, func(reader *view.Reader) error {
+		if reader.GetKeyIndex(l.shard); len(l.creations) == 0 {
+			l.creations = slices.DeleteFunc(reader.ListCreationsAfter(l.shard, l.NextPosition), func(creation view.Creation) bool { return creation.Position > l.maxPosition })
 		}
 		// A step ends between two entries, so that NextPosition skips no row.
-		for count := 0; len(creations) != 0 && (count < rowsPerStep || creations[0].Position == page.NextPosition); count++ {
-			if creations[0].Position > maxPosition {
-				page.NextPosition = 0
-				break
-			}
-			key := epcis.NormalizeIdentifier(string(reader.GetByKeyHash(shard, creations[0].KeyHash).Key))
-			if addKey(rows, key); current.keyRestoredAt[creations[0].KeyHash] > maxPosition {
-				page.CandidateKeys, byteCount = append(page.CandidateKeys, key), byteCount+len(key)
-			}
-			page.NextPosition, creations = creations[0].Position, creations[1:]
+		count := min(rowsPerStep, len(l.creations))
+		for count < len(l.creations) && l.creations[count].Position == l.creations[count-1].Position {
+			count++
 		}
-		return rows.err
+		taken, keys, restoredKeys = l.creations[:count], nil, nil
+		for _, creation := range taken {
+			if key := epcis.NormalizeIdentifier(string(reader.GetByKeyHash(l.shard, creation.KeyHash).Key)); key != "" {
+				if keys = append(keys, key); getIndex(reader, l.shard).getKeyRestoredAt(creation.KeyHash) > l.maxPosition {
+					restoredKeys = append(restoredKeys, key)
+				}
+			}
+		}
+		return nil
+	})
+	if l.NextPosition, l.creations = 0, l.creations[len(taken):]; len(taken) != 0 {
+		l.NextPosition = taken[len(taken)-1].Position
 	}
-	for {
-		positions, err := v.ReadAt(ctx, view.Positions{shard: minPosition}, runStep)
-		if page.Position = positions[shard]; err != nil || page.NextPosition == 0 || byteCount >= maxBytes {
-			return page, err
+	for _, key := range restoredKeys {
+		l.addCandidate(key)
+	}
+	return keys, err
+}
+
+func (l *indexedKeyList) addCandidate(key string) {
+	l.CandidateKeys, l.byteCount = append(l.CandidateKeys, key), l.byteCount+len(key)
+}
+
+// addKey adds key and its ancestors, which merger has.
+func (l *indexedKeyList) addKey(merger *Merger, key string) {
+	if l.isListed[key] {
+		return
+	}
+	l.Keys, l.isListed[key], l.byteCount = append(l.Keys, key), true, l.byteCount+len(key)
+	for f := range merger.GetState(key).Facts.VisitFacts {
+		switch isLater := f.GetOrder().GetPosition() > l.maxPosition; {
+		case f.StartsLink() && !isLater:
+			l.addKey(merger, string(f.GetValue()))
+		case f.GetKind() == rules.Withdrawal && isLater && len(f.GetValue()) != 0:
+			l.addCandidate(string(f.GetValue()))
 		}
 	}
 }

@@ -42,6 +42,7 @@ func newLimitedDefinition(maxFactCount int) view.Definition {
 	definition.Reduce = func(state []byte, event *view.Event) ([]byte, error) {
 		return reduceWithLimit(state, event, maxFactCount)
 	}
+	definition.NewIndex = func() view.Index { return &index{fullRowFactCount: maxFactCount} }
 	return definition
 }
 

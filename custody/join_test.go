@@ -140,6 +140,11 @@ func (s joinedShards) compareHoldings(t *rapid.T, v *view.View, log *logtest.Log
 			}
 		}
 		earlierHolders = holders
+		expected := slices.DeleteFunc(slices.Clone(modelKeys), func(key string) bool { return holders[key] != party })
+		request := PageRequest{Party: party, MaxCount: len(modelKeys)}
+		if page := testutil.Must(listJoinedHoldings(t.Context(), v, log.Name, s.publishEntries(), request)); !slices.Equal(page.Keys, expected) {
+			t.Fatalf("the index of all shards lists %v for %s, expected %v", page.Keys, party, expected)
+		}
 	}
 }
 
@@ -174,22 +179,21 @@ func TestJoinIndexDropsErasedAndUnneededKeys(t *testing.T) {
 	expireKeys(shards[0].Log)
 	v := shards.openView()
 	defer func() { _ = v.Close() }()
-	requireCandidates := func(expected ...string) *joinIndex {
+	requireCandidates := func(expected ...string) {
 		t.Helper()
 		candidates := testutil.Must(ListExpiredCandidates(t.Context(), v, shards.publishEntries(), "carrier"))
 		if slices.Sort(candidates.Keys); !slices.Equal(candidates.Keys, expected) {
 			t.Errorf("Keys = %v, expected %v", candidates.Keys, expected)
 		}
-		join, _, err := openJoin(t.Context(), v, candidates.Positions)
-		testutil.RequireNoError(t, err)
-		return join
 	}
 	requireCandidates("ended", "erased")
 	shards[0].Log.Admin.EraseKey("erased")
 	requireCandidates("ended")
 	expireKeys(shards[1].Log, "ended", "erased")
-	join := requireCandidates()
-	if count := len(join.shipments) + len(join.shipmentsByRow) + len(join.uncheckedKeys); count != 0 {
+	requireCandidates()
+	index := testutil.Must(readKeyIndex(t.Context(), v, candidateIndex, shards.publishEntries()))
+	defer index.Release()
+	if count := index.State.tree.GetOwnerCount(); count != 0 {
 		t.Errorf("the index has %d elements, expected 0", count)
 	}
 }

@@ -98,11 +98,11 @@ func (m *custodyMachine) countCorrectHoldings(t *rapid.T, v *view.View) (answerC
 			t.Fatalf("the holdings of %s are %v, %v; expected %v", party, page.Keys, err, expected)
 		}
 	}
-	testutil.Must(v.ReadRows(t.Context(), view.Positions{viewtest.Shard: 0}, func(reader *view.Reader) error {
-		if !reader.HasPendingRows(viewtest.Shard) {
-			answerCount = 0
-		}
-		return nil
-	}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	// ReadAt is refused while any row is pending.
+	if _, err := v.ReadAt(ctx, view.Positions{viewtest.Shard: 0}, func(*view.Reader) error { return nil }); err == nil {
+		return 0
+	}
 	return answerCount
 }

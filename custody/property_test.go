@@ -314,14 +314,14 @@ func (m *custodyMachine) startViews(t *rapid.T) {
 func (m *custodyMachine) compareViews(t *rapid.T) {
 	m.Publish()
 	reference, position := buildModel(m.deliveries), m.Log.GetPosition()
-	// A view's history index follows several changes at once if no holdings are listed between them.
+	// A view's index follows several changes at once if no holdings are listed between them.
 	parties := modelParties
 	if m.hasExpiry && rapid.IntRange(0, 2).Draw(t, "skipsHoldings") == 2 {
 		parties = nil
 	}
 	expectedDigest := testutil.Must(m.views[0].ComputeDigest(t.Context(), viewtest.Shard, position))
 	for viewIndex, v := range m.views {
-		expectedHoldings := map[string][]string{}
+		expectedHoldings, expectedContents, expectedHeldKeys := map[string][]string{}, map[string][]string{}, []string(nil)
 		for _, key := range modelKeys {
 			actual, _, err := GetShipment(t.Context(), v, viewtest.Shard, key, position)
 			if viewIndex != 0 && actual != nil {
@@ -329,6 +329,12 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 			}
 			if removeUnmodeledFields(actual) != nil {
 				expectedHoldings[actual.Holder] = append(expectedHoldings[actual.Holder], key)
+				if row := testutil.Must(v.Get(t.Context(), viewtest.Shard, []byte(key), position)); len(row.Key) != 0 {
+					expectedContents[actual.Container] = append(expectedContents[actual.Container], key)
+					if rules.HasOpenHold(row.State) {
+						expectedHeldKeys = append(expectedHeldKeys, key)
+					}
+				}
 			}
 			if expected := reference.getShipment(key); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("view %d has\n%+v, %v; expected\n%+v", viewIndex, actual, err, expected)
@@ -339,9 +345,24 @@ func (m *custodyMachine) compareViews(t *rapid.T) {
 				t.Fatalf("view %d lists %v for %s, expected %v", viewIndex, keys, party, expectedHoldings[party])
 			}
 		}
+		if parties != nil {
+			compareLists(t, v, expectedContents, expectedHeldKeys)
+		}
 		if digest := testutil.Must(v.ComputeDigest(t.Context(), viewtest.Shard, position)); digest != expectedDigest {
 			t.Fatalf("view %d has digest %+v, expected %+v", viewIndex, digest, expectedDigest)
 		}
+	}
+}
+
+// compareLists checks the contents of each of modelKeys, and the keys with a hold of their own.
+func compareLists(t *rapid.T, v *view.View, expectedContents map[string][]string, expectedHeldKeys []string) {
+	for _, container := range modelKeys {
+		if page := testutil.Must(ListContentsAfter(t.Context(), v, viewtest.Shard, container, "", 0, len(modelKeys))); !slices.Equal(page.Keys, expectedContents[container]) {
+			t.Fatalf("the contents of %s are %v, expected %v", container, page.Keys, expectedContents[container])
+		}
+	}
+	if page := testutil.Must(ListHeldKeysAfter(t.Context(), v, viewtest.Shard, "", 0, len(modelKeys))); !slices.Equal(page.Keys, expectedHeldKeys) {
+		t.Fatalf("the keys with a hold are %v, expected %v", page.Keys, expectedHeldKeys)
 	}
 }
 
@@ -355,7 +376,7 @@ func (m *custodyMachine) compareLastPayload(t *rapid.T, key string, actual []byt
 // compareEarlierPosition reads at the position of its previous call.
 func (m *custodyMachine) compareEarlierPosition(t *rapid.T) {
 	for index, expected := range m.earlierShipments {
-		shipments, _, err := readShipments(t.Context(), m.views[0], viewtest.Shard, modelKeys[index:index+1], ReadOptions{MinPosition: m.earlierPosition, IsExactPosition: true, followsQuantities: true})
+		shipments, err := readShipments(t.Context(), m.views[0], viewtest.Shard, modelKeys[index:index+1], ReadOptions{MinPosition: m.earlierPosition, IsExactPosition: true, followsQuantities: true})
 		testutil.RequireNoError(t, err)
 		if actual := removeUnmodeledFields(shipments[0]); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("the view has at position %d\n%+v; expected\n%+v", m.earlierPosition, actual, expected)
@@ -370,7 +391,7 @@ func (m *custodyMachine) compareEarlierPosition(t *rapid.T) {
 
 // compareMergedShards distributes the deliveries over two shards, and checks the holders, containers and holds of a Merger.
 func (m *custodyMachine) compareMergedShards(t *rapid.T) {
-	bounded, complete := map[RowAddress][]byte{}, map[RowAddress]*viewHistoryReducer{}
+	bounded, complete := map[RowAddress][]byte{}, map[RowAddress]*rules.HistoryReducer{}
 	for _, d := range m.deliveries {
 		d.isExpired, d.isParentErased = false, false
 		address := RowAddress{Shard: rapid.SampledFrom([]entry.ShardName{"nl", "de"}).Draw(t, "shard"), Key: d.key}
@@ -380,8 +401,8 @@ func (m *custodyMachine) compareMergedShards(t *rapid.T) {
 		}
 		event := &view.Event{Type: d.eventType, Key: []byte(d.key), Payload: d.payload, Position: d.position, Index: d.index, Timestamp: d.logTime, IsErased: d.isErased}
 		bounded[address] = testutil.Must(m.definition.Reduce(bounded[address], event))
-		complete[address] = cmp.Or(complete[address], newHistoryReducer(true))
-		complete[address].AddEvent(event)
+		complete[address] = cmp.Or(complete[address], &rules.HistoryReducer{KeepsAllFacts: true})
+		complete[address].AddEvent((*rules.Event)(event))
 	}
 	readRows := func(keys []string, hasAllFacts bool) (rows []StoredRows) {
 		for address, state := range bounded {

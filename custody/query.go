@@ -2,7 +2,6 @@ package custody
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -29,13 +28,19 @@ func GetShipment(ctx context.Context, v *view.View, shard entry.ShardName, key s
 			return shipment, position, err
 		}
 	}
+	// The reader may come back to its first positions, for which a busy row would otherwise need its history.
+	version, err := v.PinVersion(ctx, reader.listMinPositions())
+	if err != nil {
+		return nil, 0, err
+	}
+	defer version.Release()
 	if shipment, err = reader.GetShipment(ctx, key); err != nil {
 		return nil, 0, err
 	}
 	return shipment, reader.Queries[0].MinPosition, nil
 }
 
-// readIndependentRow answers without freezing the shard, for a key with one spelling. position is 0 if the answer depends on more than that key's row.
+// readIndependentRow answers without a pin, for a key with one spelling. position is 0 if the answer depends on more than that key's row.
 func readIndependentRow(ctx context.Context, v *view.View, shard entry.ShardName, key string, minPosition uint64) (_ *Shipment, position uint64, _ error) {
 	if err := view.RequireMigration(ctx, v, shard, minPosition); err != nil {
 		return nil, 0, err
@@ -83,64 +88,11 @@ func newViewReader(ctx context.Context, v *view.View, shard entry.ShardName, key
 	return reader, reader.PrepareQueries(ctx, 1, key)
 }
 
-// readShipments returns the result of Merger.GetShipment for each of keys, all at one position.
-func readShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) ([]*Shipment, uint64, error) {
-	return completeRows{}.readShipments(ctx, v, shard, keys, options)
-}
-
-// completeRows maps a key to the rows of its spellings, with all facts and at one position.
-type completeRows map[string][]StoredRow
-
-// readRows returns the rows of keys, and reads the histories of only those that c lacks.
-func (c completeRows) readRows(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, position uint64) (results []StoredRows, _ error) {
-	missingKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		_, found := c[key]
-		return found
-	})
-	stored, _, _, err := ReadStoredRows(ctx, v, shard, missingKeys, ReadOptions{MinPosition: position, IsExactPosition: true, HasAllFacts: true}, math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
-	rowsByShipment := map[string][]StoredRow{}
-	for _, row := range stored.Rows {
-		normalizedKey := epcis.NormalizeIdentifier(row.Key)
-		rowsByShipment[normalizedKey] = append(rowsByShipment[normalizedKey], row)
-	}
-	for _, key := range missingKeys {
-		c[key] = rowsByShipment[epcis.NormalizeIdentifier(key)]
-	}
-	for _, key := range keys {
-		results = append(results, StoredRows{Shard: shard, Rows: c[key]})
-	}
-	return results, nil
-}
-
-// readShipments is the function readShipments for several calls at one position, which share the histories in c.
-func (c completeRows) readShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) ([]*Shipment, uint64, error) {
-	merger, rows, err := loadShipments(ctx, v, shard, keys, options)
-	if err != nil {
-		return nil, 0, err
-	}
-	shipments := make([]*Shipment, len(keys))
-	err = merger.CompleteAnswers(func() {
-		for index, key := range keys {
-			shipments[index] = merger.GetShipment(key)
-		}
-	}, func(keys []string, hasAllFacts bool) ([]StoredRows, error) {
-		if hasAllFacts {
-			return c.readRows(ctx, v, shard, keys, rows.position)
-		}
-		stored, _, _, err := readCurrentRows(ctx, v, shard, keys, ReadOptions{MinPosition: rows.position, IsExactPosition: true}, math.MaxInt, nil)
-		return []StoredRows{stored}, err
-	})
-	return shipments, rows.position, err
-}
-
 // loadShipments returns the rows of keys and of their ancestors, with what expired ones had, all at one position.
 func loadShipments(ctx context.Context, v *view.View, shard entry.ShardName, keys []string, options ReadOptions) (*Merger, *rowSet, error) {
 	for readKeys := slices.Clone(keys); ; {
 		rows, merger := &rowSet{shard: shard, options: options}, new(Merger)
-		err := rows.readFrozen(ctx, v, func(reader *view.Reader) error {
+		err := rows.readVersion(ctx, v, func(reader *view.Reader) error {
 			*merger = Merger{FollowsQuantities: options.followsQuantities}
 			return merger.LoadKeys(readKeys, func(keys []string) ([]StoredRows, error) {
 				for _, key := range keys {

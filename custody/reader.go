@@ -14,6 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 const (
@@ -146,6 +147,14 @@ func (r *Reader) readShardGroup(ctx context.Context, keys []string, isSelected f
 	})
 }
 
+func (r *Reader) listMinPositions() view.Positions {
+	minPositions := view.Positions{}
+	for _, query := range r.Queries {
+		minPositions[query.Shard] = query.MinPosition
+	}
+	return minPositions
+}
+
 func (r *Reader) unpinPositions() {
 	for index := range r.Queries {
 		r.Queries[index].IsPinned = false
@@ -156,7 +165,7 @@ func (r *Reader) unpinPositions() {
 // again, because a view needs the history of a busy row for an earlier position.
 func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) {
 	if local, isLocal := r.Source.(viewSource); isLocal && len(r.Queries) == 1 {
-		// One frozen read of a local shard covers all levels.
+		// One read of a local shard covers all levels.
 		r.unpinPositions()
 		merger, rows, err := loadShipments(ctx, local.view, r.Queries[0].Shard, []string{key}, ReadOptions{MinPosition: r.Queries[0].MinPosition, followsQuantities: true, needsPayloads: true})
 		r.Queries[0].PinPosition(rows.position)

@@ -166,7 +166,7 @@ func TestEarlierPositionHasAPinnedRowThatAnEventContinued(t *testing.T) {
 	c.appendEPCISAt(1, formatBarrelStep("shipping"))
 	c.AdvanceClock(15 * day)
 	options := ReadOptions{MinPosition: c.Append("barrel", "inspected", `{}`) - 1, IsExactPosition: true}
-	if shipments, _, err := readShipments(t.Context(), c.View, viewtest.Shard, []string{"barrel"}, options); err != nil || shipments[0] == nil || shipments[0].Holder != "urn:warehouse" {
+	if shipments, err := readShipments(t.Context(), c.View, viewtest.Shard, []string{"barrel"}, options); err != nil || shipments[0] == nil || shipments[0].Holder != "urn:warehouse" {
 		t.Errorf("readShipments = %+v, %v; expected the holder urn:warehouse", shipments, err)
 	}
 }

@@ -70,11 +70,10 @@ func (s viewSource) ReadRows(ctx context.Context, query *Query, keys []string, l
 }
 
 func (s viewSource) ListKeys(ctx context.Context, query Query, request PageRequest) (Holdings, error) {
-	listKeys := listShardHoldings
 	if request.ListsCandidates {
-		listKeys = ListCandidatesAfter
+		return ListCandidatesAfter(ctx, s.view, query.Shard, request.Party, request.AfterKey, query.MinPosition, request.MaxCount)
 	}
-	return listKeys(ctx, s.view, query.Shard, request.Party, request.AfterKey, query.MinPosition, request.MaxCount)
+	return listJoinedHoldings(ctx, s.view, query.Shard, view.Positions{query.Shard: query.MinPosition}, request)
 }
 
 func (s viewSource) ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (ExpiredCandidates, error) {

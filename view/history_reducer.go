@@ -19,23 +19,18 @@ type HistoryReducer interface {
 
 // ReadHistories returns, for each of keys, a result of newReducer that has received its proved history
 // up to position. It needs a majority of the shard's replicas, and an event that was erased after
-// position may arrive as erased.
+// position may arrive as erased. If ctx has no deadline, the client's timeout bounds each request.
 func ReadHistories[Reducer HistoryReducer](ctx context.Context, v *View, shardName entry.ShardName, keys []string, position uint64, newReducer func() Reducer) (map[string]Reducer, error) {
 	shard, err := v.getShard(ctx, shardName)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := v.withReadTimeout(ctx)
-	defer cancel()
 	hashedKeys, reducers := keysByHash{}, map[string]Reducer{}
 	for _, key := range keys {
 		hashedKeys[entry.HashKey(shard.id, []byte(key))] = key
 	}
 	var current Reducer
-	builder := rowBuilder{definition: &Definition{ReduceErased: true, Reduce: func(_ []byte, event *Event) ([]byte, error) {
-		current.AddEvent(event)
-		return nil, nil
-	}}}
+	builder := newForwardingBuilder(func(event *Event) { current.AddEvent(event) })
 	var reducerErr error
 	builder.onSkip = func(_ *Event, err error) { reducerErr = err }
 	err = shard.newReplaySource(position).VisitHistories(ctx, hashedKeys, position, keyreplay.Visitor{
@@ -54,4 +49,12 @@ func ReadHistories[Reducer HistoryReducer](ctx context.Context, v *View, shardNa
 		return nil, fmt.Errorf("read the histories of %d keys of shard %s: %w", len(keys), shardName, err)
 	}
 	return reducers, reducerErr
+}
+
+// newForwardingBuilder returns a rowBuilder that only passes each event to onEvent.
+func newForwardingBuilder(onEvent func(*Event)) rowBuilder {
+	return rowBuilder{definition: &Definition{ReduceErased: true, Reduce: func(_ []byte, event *Event) ([]byte, error) {
+		onEvent(event)
+		return nil, nil
+	}}}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -111,6 +112,10 @@ func isReached(servedPosition, minPosition uint64) bool { return servedPosition 
 
 func (s *shardView) readRow(keyHash entry.KeyHash) Row {
 	row, _, position := s.table.store.ReadRow(keyHash)
+	return convertRow(&row, position)
+}
+
+func convertRow(row *snapshot.Row, position uint64) Row {
 	return Row{Position: position, Found: len(row.State) != 0, Key: row.Key, State: row.State, SkippedCount: int(row.SkippedCount), FirstPosition: row.FirstPosition}
 }
 
@@ -190,15 +195,15 @@ func (r *Reader) readFrozen(shards []*shardView, minPositions Positions, read fu
 	return positions, read(r)
 }
 
-// Reader reads the frozen shards of one [View.ReadAt] call. Its methods panic for
+// Reader reads the shards of one call of [View.ReadAt] or [Version.ReadRows]. Its methods panic for
 // another shard, and after that call.
 type Reader struct {
 	view      *View
 	positions Positions
 	// isComplete is set once no row is known to be hidden at positions.
 	isComplete bool
-	// readsPendingRows is set in a call of ReadPendingRows.
-	readsPendingRows bool
+	// isVersion is set in a call of Version.ReadRows, which freezes no shard.
+	isVersion bool
 	// rebuilt is set if the call has used a hidden row of rebuildingShard, and is closed when that is visible.
 	rebuilt         <-chan struct{}
 	rebuildingShard *shardView
@@ -230,7 +235,7 @@ func (r *Reader) Get(shard entry.ShardName, key []byte) Row {
 func (r *Reader) GetByKeyHash(shard entry.ShardName, keyHash entry.KeyHash) Row {
 	frozen := r.getShard(shard)
 	row := r.getRow(frozen, keyHash)
-	if len(row.Key) == 0 {
+	if len(row.Key) == 0 && !r.isVersion {
 		// GetKeyIndex may have listed a row that has expired.
 		r.addDependency(frozen, frozen.table.sweep.done)
 	}
@@ -238,7 +243,14 @@ func (r *Reader) GetByKeyHash(shard entry.ShardName, keyHash entry.KeyHash) Row 
 }
 
 func (r *Reader) getRow(frozen *shardView, keyHash entry.KeyHash) Row {
-	if !r.readsPendingRows && r.addDependency(frozen, frozen.table.hidden.requestRow(keyHash)) {
+	for r.isVersion {
+		if row, isHidden := frozen.readVersionRow(keyHash, r.positions[frozen.name]); !isHidden {
+			return row
+		} else if r.addDependency(frozen, frozen.table.hidden.requestRow(keyHash)) {
+			return Row{}
+		}
+	}
+	if r.addDependency(frozen, frozen.table.hidden.requestRow(keyHash)) {
 		return Row{}
 	}
 	return frozen.readRow(keyHash)
@@ -248,8 +260,10 @@ func (r *Reader) getRow(frozen *shardView, keyHash entry.KeyHash) Row {
 func (r *Reader) GetIndex(shard entry.ShardName) Index {
 	frozen := r.getShard(shard)
 	r.addDependency(frozen, frozen.table.hidden.findAny())
-	r.addDependency(frozen, frozen.table.sweep.done)
-	return frozen.table.index
+	if !r.isVersion {
+		r.addDependency(frozen, frozen.table.sweep.done)
+	}
+	return r.GetPartialIndex(shard)
 }
 
 // GetKeyIndex is GetIndex for what the index derives from keys alone. [View.ReadRows] does not wait
@@ -259,11 +273,13 @@ func (r *Reader) GetIndex(shard entry.ShardName) Index {
 func (r *Reader) GetKeyIndex(shard entry.ShardName) Index {
 	frozen := r.getShard(shard)
 	r.addDependency(frozen, frozen.table.hiddenStubs.findAny())
-	return frozen.table.index
+	return r.GetPartialIndex(shard)
 }
 
 // GetPartialIndex is GetKeyIndex that never waits, so the index may lack any row that is being reduced again.
-func (r *Reader) GetPartialIndex(shard entry.ShardName) Index { return r.getShard(shard).table.index }
+func (r *Reader) GetPartialIndex(shard entry.ShardName) Index {
+	return *r.getShard(shard).table.sharedIndex.Load()
+}
 
 // HasUnknownKeys reports whether GetKeyIndex may wait.
 func (r *Reader) HasUnknownKeys(shard entry.ShardName) bool {

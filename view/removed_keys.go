@@ -162,6 +162,14 @@ func (k RemovedKeys) IsEmpty(position uint64) bool {
 	return status.IsComplete && status.KeyCount == 0
 }
 
+// MayHaveExpired is MayContain without the keys that have only been erased, whose rows have all events that count.
+func (k RemovedKeys) MayHaveExpired(keyHash entry.KeyHash, position uint64) bool {
+	return k.shard.table.removed.Load().mayHaveMember(keyHash, position)
+}
+
+// IsComplete is false while the view lacks the set, so that it has every key.
+func (k RemovedKeys) IsComplete() bool { return k.shard.table.removed.Load().getStatus().IsComplete }
+
 // MayContain reports whether key may have an event, erased or not, outside the row that an earlier read at
 // position has returned. If not, [View.CompleteRows] leaves that row as it is. It asks no replica, but may read the disk.
 func (k RemovedKeys) MayContain(key []byte, position uint64) bool {

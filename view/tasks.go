@@ -15,12 +15,12 @@ type taskSet struct {
 
 // StartTask calls run in the background, for example to maintain an Index, unless a task with that name
 // is running or the View is closed. Close cancels ctx and waits for run.
-func (v *View) StartTask(name string, run func(ctx context.Context)) {
+func (v *View) StartTask(name string, run func(ctx context.Context)) (isStarted bool) {
 	s := &v.tasks
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopped || s.cancels[name] != nil {
-		return
+		return false
 	}
 	if s.cancels == nil {
 		s.cancels = map[string]context.CancelFunc{}
@@ -34,6 +34,7 @@ func (v *View) StartTask(name string, run func(ctx context.Context)) {
 		defer s.mutex.Unlock()
 		delete(s.cancels, name)
 	})
+	return true
 }
 
 func (s *taskSet) stopAll() {

@@ -109,10 +109,11 @@ type View struct {
 	client    *client.Client
 	staleness *staleness.Monitor
 
-	cancel   context.CancelFunc
-	group    sync.WaitGroup
-	failures failureList
-	tasks    taskSet
+	cancel    context.CancelFunc
+	group     sync.WaitGroup
+	failures  failureList
+	tasks     taskSet
+	followers followerSet
 	// unlockCache is set if there is a CacheDirectory.
 	unlockCache func() error
 }

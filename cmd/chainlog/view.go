@@ -60,9 +60,6 @@ If its key holds a leaf grant with the attest permission, it also attests snapsh
 	set.IntVar(&flags.options.MinAttestationCount, "min-attestations", view.DefaultMinAttestationCount, "`COUNT` of matching attestations that a snapshot needs")
 	set.Uint64Var(&flags.options.MaxReplayLength, "max-replay-length", view.DefaultMaxReplayLength, "wait for a snapshot rather than replay more than `COUNT` entries")
 	set.BoolVar(&flags.options.IgnoreSnapshots, "ignore-snapshots", false, "replay from the genesis, trusting no attester")
-	set.Bool("index-holdings", false, "")
-	// The flag exists, so MarkDeprecated cannot fail.
-	_ = set.MarkDeprecated("index-holdings", "a view now knows its removed keys; omit it")
 	requireFlags(command, "listen")
 	return command
 }

@@ -30,3 +30,8 @@ var definition = view.Definition{
 	Expiry:   map[string]time.Duration{"delivered": 24 * time.Hour},
 	NewIndex: view.NewJSONIndex(func(state *parcel) []string { return []string{state.Depot} }),
 }
+
+var byDepot = view.OrderedIndex{Name: "depot", GetTerms: func(_, state []byte) ([]string, error) {
+	decoded, err := view.DecodeJSON[parcel](state)
+	return []string{decoded.Depot}, err
+}}

@@ -35,3 +35,14 @@ func TestDeliveredParcelExpires(t *testing.T) {
 		t.Error("the parcel remains after its expiry")
 	}
 }
+
+func TestPagesOfADepotAreInAscendingOrder(t *testing.T) {
+	tester := viewtest.New(t, definition)
+	for _, key := range []string{"parcel-3", "parcel-1", "parcel-2"} {
+		tester.Append(key, "scanned", `{"depot":"north"}`)
+	}
+	page, err := byDepot.ListKeys(t.Context(), tester.View, viewtest.Shard, "north", "parcel-1", 0, 1)
+	if err != nil || !slices.Equal(page.Keys, []string{"parcel-2"}) || !page.IsTruncated {
+		t.Errorf("the page is %+v, %v; expected parcel-2 and a further page", page, err)
+	}
+}

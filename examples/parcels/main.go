@@ -76,8 +76,26 @@ func scanAndRead(ctx context.Context, logClient *client.Client, parcels *view.Vi
 		}
 		return nil
 	})
-	if err == nil {
-		fmt.Println("in depot north:", keys)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Println("in depot north:", keys)
+	return listParcels(ctx, parcels, receipt.Position)
+}
+
+// listParcels prints a page of the ordered index, and counts all rows.
+func listParcels(ctx context.Context, parcels *view.View, minPosition uint64) error {
+	page, err := byDepot.ListKeys(ctx, parcels, shard, "north", "", minPosition, 100)
+	if err != nil {
+		return err
+	}
+	rowCount := 0
+	for _, err := range parcels.ScanRows(ctx, shard, minPosition) {
+		if err != nil {
+			return err
+		}
+		rowCount++
+	}
+	fmt.Printf("first page of depot north: %v; rows: %d\n", page.Keys, rowCount)
+	return nil
 }

@@ -139,8 +139,12 @@ func TestRecreatedRowsKeepTheirContainersHoldsAndHolders(t *testing.T) {
 
 	cluster.Nodes[0].Kill()
 	requireCustody("get with a killed node", queryViews("get", "nl/rtm", "urn:carton"))
+	// The restart empties the fact cache, which has the carton's history.
+	cluster.Views[0].Kill()
+	cluster.MustStart(cluster.Views[0])
+	queryViews("get", "nl/rtm", "urn:other", "--view", cluster.Views[0].Address)
 	cluster.Nodes[1].Kill()
 	views.Timeout = 2 * time.Second
 	_, err = getShipment()
-	testutil.RequireCode(t, err, entry.CodeNoQuorum)
+	testutil.RequireCode(t, err, entry.CodeNotReady)
 }

@@ -1,0 +1,48 @@
+package rules
+
+import "cmp"
+
+// Placement is the part of a Shipment that an index lists.
+type Placement struct {
+	// Key, Holder and Container are those of the Shipment. HolderTime is in Unix microseconds.
+	Key, Holder, Container string
+	HolderTime             int64
+	// HasOwnHold reports that one of the shipment's own rows has an open hold.
+	HasOwnHold bool
+}
+
+// FindPlacement is GetShipment of a normalized key without the inherited holds, and needs no history for those. The result is zero without a row in memory.
+func (m *Merger) FindPlacement(key string) (placement Placement) {
+	row := m.Shipments[key]
+	if row == nil || !row.isInMemory || row.EventCount == 0 {
+		return placement
+	}
+	r := &m.resolver
+	r.Rows, r.IncompleteKeys, r.keyErasures = m, nil, m.keyErasures
+	placement.Key, placement.HasOwnHold = row.Addresses[0].Key, len(row.openHolds) != 0
+	if latest := r.FindPossession(key, &row.State); len(latest.Holder) != 0 {
+		placement.Holder, placement.HolderTime = string(latest.Holder), latest.Order.Time
+	}
+	m.addLinkedRows(r.linkedRows)
+	if row.Facts.HasParent() || row.Facts.HasEvictedLink() {
+		links, gaps := r.listLinks(key, r.getEffectiveState(&row.State))
+		for _, l := range links {
+			if l.end == maxOrder {
+				placement.Container = cmp.Or(placement.Container, l.parentKey)
+			}
+		}
+		for _, gap := range gaps {
+			if gap.isLatest {
+				r.IncompleteKeys = append(r.IncompleteKeys, gap.key)
+			}
+		}
+	}
+	m.IncompleteKeys = append(m.IncompleteKeys, r.IncompleteKeys...)
+	return placement
+}
+
+// HasRowInMemory reports whether a loaded, normalized key has a row whose IsExpired is false.
+func (m *Merger) HasRowInMemory(key string) bool {
+	row := m.Shipments[key]
+	return row != nil && row.isInMemory
+}
