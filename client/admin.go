@@ -62,6 +62,7 @@ func (c *Client) getAgreedGrants(ctx context.Context, shard entry.ShardName, que
 
 // listAgreedStates returns the answers of a majority that agree on the grants, and by isSameDescription on the revoked key.
 func (c *Client) listAgreedStates(ctx context.Context, shard entry.ShardName, query stateQuery, isSameDescription func(a, b *api.RevokedKey) bool) ([]*writerState, error) {
+	query.allowDescendantsOnly = true
 	return callMajority(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) (*writerState, error) {
 		return c.callWriterState(ctx, shard, query, endpoint.newAppendService().GetWriterState)
 	}, func(a, b *writerState) bool {
@@ -80,6 +81,7 @@ func isSameRevokedKey(a, b *api.RevokedKey) bool {
 
 // ListGrants returns the live grants that key holds in shard, in the order in which it received them, as a
 // majority of the replicas report them. For another key than the Client's, it needs the read permission.
+// With read-own instead, it returns only the grants that descend from the Client's.
 func (c *Client) ListGrants(ctx context.Context, shard entry.ShardName, key entry.PublicKey) ([]HeldGrant, error) {
 	return c.listGrants(ctx, shard, stateQuery{publicKey: key, includeUnaccepted: true})
 }
@@ -92,7 +94,7 @@ func (c *Client) ListAcceptedGrants(ctx context.Context, shard entry.ShardName, 
 	if err != nil {
 		return nil, err
 	}
-	if state.incompleteAcceptance != nil && !slices.ContainsFunc(state.grants, func(grant HeldGrant) bool { return grant.Permissions != entry.PermissionRead }) {
+	if state.incompleteAcceptance != nil && !slices.ContainsFunc(state.grants, func(grant HeldGrant) bool { return !grant.Permissions.IsReadOnly() }) {
 		return nil, state.incompleteAcceptance
 	}
 	return state.listDelegatedGrants(), nil
@@ -165,7 +167,7 @@ func (c *Client) FindRevocation(ctx context.Context, shard entry.ShardName, key 
 
 // Grant issues grants, and returns one result for each. A receipt's position identifies the grant.
 //
-// If the Client may read the shard, a key that already holds the same grant from the Client's key gets
+// If the Client has read or read-own, a key that already holds the same grant from the Client's key gets
 // no second one: the result is the original receipt. A repeated call therefore finishes an interrupted one.
 func (c *Client) Grant(ctx context.Context, shard entry.ShardName, grants ...entry.Grant) []Result {
 	requests := make([]GrantRequest, len(grants))

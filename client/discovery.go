@@ -33,6 +33,11 @@ type pendingShard struct {
 // Client's key may read it. Grants follow the creation of a shard, so it keeps asking about one that
 // the key cannot read, and logs a warning. The sequence ends with ctx.
 func (c *Client) WatchNewShards(ctx context.Context, countries []string, knownShards []entry.ShardName) iter.Seq[entry.ShardName] {
+	return WatchPermittedShards(ctx, c, countries, knownShards, entry.PermissionRead)
+}
+
+// WatchPermittedShards is Client.WatchNewShards for any permission, such as entry.PermissionReadOwn.
+func WatchPermittedShards(ctx context.Context, c *Client, countries []string, knownShards []entry.ShardName, permission entry.Permissions) iter.Seq[entry.ShardName] {
 	return func(yield func(entry.ShardName) bool) {
 		isKnown, pendingShards := map[entry.ShardName]bool{}, map[entry.ShardName]pendingShard{}
 		for _, name := range knownShards {
@@ -44,7 +49,7 @@ func (c *Client) WatchNewShards(ctx context.Context, countries []string, knownSh
 				if isKnown[name] || time.Now().Before(pending.nextCheckTime) {
 					continue
 				}
-				err := c.CheckReadPermission(ctx, name)
+				err := checkPermission(ctx, c, name, permission)
 				if isKnown[name] = err == nil; isKnown[name] {
 					if !yield(name) {
 						return
@@ -75,18 +80,26 @@ func (c *Client) listCachedShards(ctx context.Context, countries []string) (name
 // CheckReadPermission returns an error with entry.CodePermissionDenied if the Client's key holds no
 // live grant with the read permission in shard, and another one if no majority answers within 2 s.
 func (c *Client) CheckReadPermission(ctx context.Context, shard entry.ShardName) error {
+	return checkPermission(ctx, c, shard, entry.PermissionRead)
+}
+
+func checkPermission(ctx context.Context, c *Client, shard entry.ShardName, permission entry.Permissions) error {
 	ctx, cancel := context.WithTimeout(ctx, permissionCheckTimeout)
 	defer cancel()
 	key := c.GetSigner().GetPublicKey()
-	allowsRead := func(held HeldGrant) bool { return held.Permissions.Contains(entry.PermissionRead) }
+	isPermitted := func(held HeldGrant) bool { return held.Permissions.Contains(permission) }
 	// Others can give the key any number of further grants, so those are fetched only if needed.
 	accepted, err := c.getAcceptedState(ctx, shard, key)
-	if err != nil || slices.ContainsFunc(accepted.listDelegatedGrants(), allowsRead) {
+	if err != nil || slices.ContainsFunc(accepted.listDelegatedGrants(), isPermitted) {
 		return err
 	}
 	grants, err := c.ListGrants(ctx, shard, key)
-	if err == nil && !slices.ContainsFunc(grants, allowsRead) {
-		return entry.Errorf(entry.CodePermissionDenied, "key %s has no read permission in shard %s; issue one with 'chainlog grant'", key, shard)
+	if err != nil || slices.ContainsFunc(grants, isPermitted) {
+		return err
 	}
-	return err
+	remedy := "issue one with 'chainlog grant'"
+	if slices.ContainsFunc(grants, func(held HeldGrant) bool { return held.Permissions.Contains(entry.PermissionReadOwn) }) {
+		remedy = "its read-own allows only 'chainlog read --own' and 'chainlog history --own'"
+	}
+	return entry.Errorf(entry.CodePermissionDenied, "key %s has no %s permission in shard %s; %s", key, permission, shard, remedy)
 }

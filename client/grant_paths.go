@@ -35,12 +35,17 @@ func (g *GrantCache) DescribeRecord(ctx context.Context, c *Client, shard entry.
 	if err := g.loadGrants(ctx, c, shard, []uint64{record.Entry.Grant}); err != nil {
 		return err
 	}
+	g.setSigner(record)
+	return g.setHoldPermission(ctx, c, shard, record)
+}
+
+// setSigner sets the Subject and Issuers of a record whose grant is loaded.
+func (g *GrantCache) setSigner(record *Record) {
 	// As in a verdict, the root keys have nil issuers, which Reduce can tell from empty ones.
 	path := g.findGrant(record.Entry.Grant).path
 	if record.Subject = path[0].Subject; len(path) > 1 {
 		record.Issuers = path[1:]
 	}
-	return g.setHoldPermission(ctx, c, shard, record)
 }
 
 // setHoldPermission sets only record.LacksHoldPermission. It fetches nothing for an entry without a plain release.

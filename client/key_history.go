@@ -89,7 +89,11 @@ func (c *Client) readKeyEvents(ctx context.Context, shard entry.ShardName, query
 		for _, spelling := range spellings {
 			isSelected[entry.HashKey(shardID, []byte(spelling))] = true
 		}
-		for record, err := range grants.DescribeRecords(ctx, c, shard, c.FindRecords(ctx, shard, selectSpellings(query, spellings))) {
+		records := grants.DescribeRecords(ctx, c, shard, c.FindRecords(ctx, shard, selectSpellings(query, spellings)))
+		if query.isOwn {
+			records = NewOwnReader(c, shard).findRecords(ctx, selectSpellings(query, spellings))
+		}
+		for record, err := range records {
 			if err != nil {
 				yield(HistoryEvent{}, err)
 				return

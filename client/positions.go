@@ -103,11 +103,7 @@ func (c *Client) fetchPositions(ctx context.Context, endpoint Endpoint, shard en
 	if list.Selector.KeyHash != (entry.KeyHash{}) {
 		request.Selector = &api.FindPositionsRequest_KeyHash{KeyHash: list.Selector.KeyHash[:]}
 	} else if len(list.Selector.KeyHashes) > 0 {
-		keyHashes := make([]byte, 0, len(list.Selector.KeyHashes)*len(entry.KeyHash{}))
-		for _, keyHash := range list.Selector.KeyHashes {
-			keyHashes = append(keyHashes, keyHash[:]...)
-		}
-		request.Selector = &api.FindPositionsRequest_KeyHashes{KeyHashes: keyHashes}
+		request.Selector = &api.FindPositionsRequest_KeyHashes{KeyHashes: encodeKeyHashes(list.Selector)}
 	}
 	response, err := endpoint.newReadService().FindPositions(ctx, connect.NewRequest(request))
 	if err != nil {
@@ -127,4 +123,15 @@ func (c *Client) fetchPositions(ctx context.Context, endpoint Endpoint, shard en
 	// The replica set whose majority counts may have changed.
 	_, err = c.cluster.getRegistryForHead(ctx, shard, response.Msg.GetRegistryPosition())
 	return SignedPositionList{list, []proof.ListSignature{signature}}, err
+}
+
+// encodeKeyHashes returns the concatenated key hashes of selector.
+func encodeKeyHashes(selector proof.Selector) (encoded []byte) {
+	if selector.KeyHash != (entry.KeyHash{}) {
+		return selector.KeyHash[:]
+	}
+	for _, keyHash := range selector.KeyHashes {
+		encoded = append(encoded, keyHash[:]...)
+	}
+	return encoded
 }

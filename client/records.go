@@ -58,25 +58,28 @@ func findMaxPosition(positions []uint64) uint64 {
 
 // fetchRecords returns the records at a non-empty prefix of positions: those that fit in one response.
 func (c *Client) fetchRecords(ctx context.Context, shard entry.ShardName, positions []uint64, minPosition uint64, checkStubs bool) ([]Record, error) {
-	request := &api.GetRecordsRequest{Shard: string(shard), Positions: positions[:min(len(positions), maxRequestPositions)], MinPosition: minPosition}
 	return CallReplicas(ctx, c, shard, func(ctx context.Context, endpoint Endpoint) ([]Record, error) {
-		response, err := endpoint.newReadService().GetRecords(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		part, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
-		if err != nil {
-			return nil, err
-		}
-		if len(part) == 0 || !slices.EqualFunc(part, request.Positions[:min(len(part), len(request.Positions))],
-			func(record Record, position uint64) bool { return record.Position == position }) {
-			return nil, entry.Errorf(entry.CodeInvalidProof, "node %s answered with other positions than those requested", endpoint.Node.Name)
-		}
-		if checkStubs {
+		part, head, err := fetchRecordsFrom(ctx, c, endpoint, shard, positions, minPosition)
+		if err == nil && checkStubs {
 			err = c.newStubChecker(shard).checkRecords(ctx, part, head.Size)
 		}
 		return part, err
 	})
+}
+
+// fetchRecordsFrom is fetchRecords from one replica, without a check of the stubs. It also returns the head that proves the records.
+func fetchRecordsFrom(ctx context.Context, c *Client, endpoint Endpoint, shard entry.ShardName, positions []uint64, minPosition uint64) ([]Record, proof.Head, error) {
+	request := &api.GetRecordsRequest{Shard: string(shard), Positions: positions[:min(len(positions), maxRequestPositions)], MinPosition: minPosition}
+	response, err := endpoint.newReadService().GetRecords(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, proof.Head{}, err
+	}
+	part, head, err := c.verifyRecords(ctx, shard, response.Msg, response.Msg.GetRecords())
+	if err == nil && (len(part) == 0 || !slices.EqualFunc(part, request.Positions[:min(len(part), len(request.Positions))],
+		func(record Record, position uint64) bool { return record.Position == position })) {
+		return nil, head, entry.Errorf(entry.CodeInvalidProof, "node %s answered with other positions than those requested", endpoint.Node.Name)
+	}
+	return part, head, err
 }
 
 // Checkpoint is a verified starting point.

@@ -78,8 +78,8 @@ func (c *Client) checkRotatedCopies(ctx context.Context, shards []entry.ShardNam
 	histories, hasHiddenSuccessor := make([]map[uint64]*rotatedGrant, len(shards)), make([]bool, len(shards))
 	err := errors.Join(MapShards(shards, func(shard entry.ShardName) (err error) {
 		histories[slices.Index(shards, shard)], err = c.fetchRotatedGrants(ctx, shard)
-		if code := entry.GetCode(err); (code == entry.CodePermissionDenied || code == entry.CodeNetworkNotAllowed) && key == c.GetSigner().GetPublicKey() {
-			// A key needs no read access to replace or revoke itself.
+		if code := entry.GetCode(err); code == entry.CodePermissionDenied || code == entry.CodeNetworkNotAllowed {
+			// A key needs no read access to replace or revoke itself, and only read-own for its descendants.
 			hasHiddenSuccessor[slices.Index(shards, shard)], err = c.hasOtherSuccessor(ctx, shard, key, newKey)
 		}
 		return err

@@ -27,6 +27,8 @@ type Query struct {
 	Keys [][]byte
 	// keyHashes is Keys for a caller that has only their hashes.
 	keyHashes []entry.KeyHash
+	// isOwn makes a history read only the entries of an OwnReader.
+	isOwn bool
 	// Kind selects the entries of a kind other than entry.KindEvents, if Key and Keys are empty.
 	Kind entry.Kind
 	// From and To are inclusive bounds on the position. If To is 0, the search covers every entry

@@ -56,10 +56,12 @@ type stateQuery struct {
 	includeFormer     bool
 	includeSuccessors bool
 	includeMissed     bool
-	targets           []uint64
-	previousGrant     uint64
-	forPort           entry.ShardName
-	revokedKey        []byte
+	// allowDescendantsOnly accepts the partial answer about another key that read-own gets.
+	allowDescendantsOnly bool
+	targets              []uint64
+	previousGrant        uint64
+	forPort              entry.ShardName
+	revokedKey           []byte
 	// isSufficient, if set, ends the paging early.
 	isSufficient func(*writerState) bool
 }
@@ -307,7 +309,7 @@ func (c *Client) callWriterState(ctx context.Context, shard entry.ShardName, que
 		Shard: string(shard), ForPort: string(query.forPort), PublicKey: query.publicKey[:], IncludeUnaccepted: query.includeUnaccepted, IncludeFormer: query.includeFormer,
 		Targets: query.targets, PreviousGrant: query.previousGrant, IgnoreAcceptance: query.ignoreAcceptance, IncludeSuccessors: query.includeSuccessors,
 		RevokedKey: query.revokedKey, IncludeIssuers: query.includeIssuers, IncludeMissedGrants: query.includeMissed, Pins: c.listRequestPins(route.state, shard, query),
-		OmitUncomparedCopies: query.includeMissed,
+		OmitUncomparedCopies: query.includeMissed, AllowDescendantsOnly: query.allowDescendantsOnly,
 	}
 	state := &writerState{shard: shard, shardID: route.shardID, publicKey: query.publicKey}
 	for pageIndex := range maxPageCount {

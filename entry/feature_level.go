@@ -14,7 +14,7 @@ const (
 	FeatureLevelPrunedCreator
 	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
 	FeatureLevelProvedFacts
-	// FeatureLevelCustodyControls adds the hold rule, PermissionHold, bounded targets and tombstones with links.
+	// FeatureLevelCustodyControls adds the hold rule, the permissions outside of AllPermissions, bounded targets and tombstones with links.
 	FeatureLevelCustodyControls
 
 	// LatestFeatureLevel is the highest level that this program supports.
@@ -43,6 +43,9 @@ func (k Kind) GetFeatureLevel() FeatureLevel {
 
 // GetFeatureLevel returns the lowest level at which nodes admit the entry.
 func (e *Entry) GetFeatureLevel() FeatureLevel {
+	if created := e.GetCreatedGrant(); created != nil && created.Permissions.isExtended() {
+		return FeatureLevelCustodyControls
+	}
 	if e.usesHoldRule() || e.Tombstone != nil && (e.Tombstone.HasLinks || e.Tombstone.GetBound() != 0) {
 		return FeatureLevelCustodyControls
 	}
@@ -70,7 +73,7 @@ func getChangeLevel(change Change) FeatureLevel {
 		}
 	}
 	switch {
-	case genesis.HasHoldRule:
+	case genesis.HasHoldRule || genesis.Creator.Permissions.isExtended():
 		return FeatureLevelCustodyControls
 	case genesis.ProvesFacts:
 		return FeatureLevelProvedFacts

@@ -58,11 +58,11 @@ func (startHoldRule) validate() error {
 	return newMalformedError("change type %d must be the last change of a genesis, or precede a last one of type %d", changeStartHoldRule, changeProveFacts)
 }
 
-// usesHoldRule reports whether e, or the record that it inherits, starts the hold rule or names PermissionHold.
+// usesHoldRule reports whether e, or the record that it inherits, starts the hold rule.
 func (e *Entry) usesHoldRule() bool {
 	if e.Inherit != nil && e.Inherit.End != nil {
 		return e.Inherit.End.HoldRuleIndex != 0
 	}
 	e = e.GetAuthorityEntry()
-	return e.HoldRule != nil || e.Genesis != nil && e.Genesis.HasHoldRule || e.NewGrant != nil && e.NewGrant.Permissions.Contains(PermissionHold)
+	return e.HoldRule != nil || e.Genesis != nil && e.Genesis.HasHoldRule
 }

@@ -20,14 +20,17 @@ const (
 	PermissionAttest                            // attest snapshots
 	PermissionConfigure                         // change the registry and operate the shard
 	PermissionHold                              // place and release customs holds, among the types that the grant may append
+	PermissionReadOwn                           // read the entries of the grant, its renewals and their descendants; PermissionRead includes it
 
 	// AllPermissions are those that every shard has. PermissionHold exists only under the hold rule, and must be named.
 	AllPermissions = PermissionConfigure<<1 - 1
 	// KnownPermissions are all that a grant can name.
-	KnownPermissions = AllPermissions | PermissionHold
+	KnownPermissions = AllPermissions | PermissionHold | PermissionReadOwn
+	// ReadPermissions are those that authorize no entry.
+	ReadPermissions = PermissionRead | PermissionReadOwn
 )
 
-var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure", "hold"}
+var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure", "hold", "read-own"}
 
 // ParsePermissions parses a comma-separated list such as "append,read".
 func ParsePermissions(text string) (Permissions, error) {
@@ -42,14 +45,25 @@ func ParsePermissions(text string) (Permissions, error) {
 	return permissions, nil
 }
 
-// Contains reports whether p includes every permission in other.
-func (p Permissions) Contains(other Permissions) bool { return p&other == other }
+// Contains reports whether p includes every permission in other. PermissionRead includes PermissionReadOwn.
+func (p Permissions) Contains(other Permissions) bool {
+	if p&PermissionRead != 0 {
+		p |= PermissionReadOwn
+	}
+	return p&other == other
+}
+
+// IsReadOnly reports whether p authorizes no entry.
+func (p Permissions) IsReadOnly() bool { return ReadPermissions.Contains(p) }
+
+// isExtended reports whether p names a permission outside of AllPermissions, which needs FeatureLevelCustodyControls.
+func (p Permissions) isExtended() bool { return p&^AllPermissions != 0 }
 
 // ListNames returns the names of the permissions in p.
 func (p Permissions) ListNames() []string {
 	var names []string
 	for bit, name := range permissionNames {
-		if p.Contains(1 << bit) {
+		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}
 	}
@@ -70,7 +84,7 @@ func (p *Permissions) UnmarshalText(text []byte) (err error) {
 
 // appendEncoding appends one byte for a subset of AllPermissions. Any other set is a zero byte and a varint.
 func (p Permissions) appendEncoding(buffer []byte) []byte {
-	if AllPermissions.Contains(p) {
+	if !p.isExtended() {
 		return append(buffer, byte(p))
 	}
 	return binary.AppendUvarint(append(buffer, 0), uint64(p))

@@ -2,8 +2,6 @@ package verifier_test
 
 import (
 	"bytes"
-	"encoding/json"
-	"os"
 	"slices"
 	"testing"
 
@@ -159,20 +157,6 @@ func (f *holdRuleFixture) buildMalformedVectors() []malformedVector {
 func TestHoldRuleVectorsAreFrozen(t *testing.T) {
 	t.Parallel()
 	f := newHoldRuleFixture(t)
-	vectors := struct {
-		Logs      []logVector       `json:"logs"`
-		Malformed []malformedVector `json:"malformed"`
-		Files     []fileVector      `json:"files"`
-	}{Malformed: f.buildMalformedVectors(), Files: f.buildFileVectors()}
-	for _, log := range []*logtest.Log{f.country.Country.Registry, f.country, f.port, f.newShard} {
-		vectors.Logs = append(vectors.Logs, buildLogVector(log))
-	}
-	checkVectors(t, f.country, vectors.Malformed, vectors.Files)
-	built := append(testutil.Must(json.MarshalIndent(vectors, "", " ")), '\n')
-	if *shouldWriteVectors {
-		testutil.RequireNoError(t, os.WriteFile(holdRuleVectorsPath, built, 0o644))
-	}
-	if !bytes.Equal(built, testutil.Must(os.ReadFile(holdRuleVectorsPath))) {
-		t.Fatalf("%s differs from what the code produces: the format changed", holdRuleVectorsPath)
-	}
+	malformed, files := f.buildMalformedVectors(), f.buildFileVectors()
+	requireFrozenVectors(t, holdRuleVectorsPath, []*logtest.Log{f.country.Country.Registry, f.country, f.port, f.newShard}, malformed, files)
 }

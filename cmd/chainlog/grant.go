@@ -63,7 +63,7 @@ shards can be run again. For a duration, a grant that expires up to 1% of it ear
 
 --from-file reads JSON lines with public_key, subject, allow, types, expires and depth. The flags
 give the values that a line omits.`,
-		Example: `  chainlog grant 'nl/*' --public-key $KEY --subject "Maas Brokers" --allow append,read,grant --expires 365d
+		Example: `  chainlog grant 'nl/*' --public-key $KEY --subject "Maas Brokers" --allow append,read-own,grant --expires 365d
   chainlog grant nl/rtm --from-file scanners.jsonl --allow append --types gate_,loaded --key-file broker.key
   chainlog grant 'nl/*' --public-key $KEY --subject inspector --allow append,read,hold
   chainlog grant nl/_registry --public-key $KEY --subject operator --allow configure --prepare grant.json`,
@@ -77,6 +77,9 @@ give the values that a line omits.`,
 			if err != nil {
 				return err
 			}
+			if err := checkGrantLevels(command.Context(), app.logClient, shards, grants); err != nil {
+				return err
+			}
 			change := newGrantChange(shards, grants, preparePath)
 			change.scope.Pattern = arguments[0]
 			if preparePath == "" { // submit checks a proposal's scope.
@@ -87,7 +90,7 @@ give the values that a line omits.`,
 			} else {
 				err = app.runShardChange(command.Context(), change)
 			}
-			if err == nil && !app.isJSON && preparePath == "" && inputPath == "" && grants[0].Permissions != entry.PermissionRead {
+			if err == nil && !app.isJSON && preparePath == "" && inputPath == "" && !grants[0].Permissions.IsReadOnly() {
 				app.printNotice("The holder pins this grant with: chainlog accept '%s' --issuer %s --subject '%s'",
 					arguments[0], app.logClient.GetSigner().GetPublicKey(), strings.ReplaceAll(grants[0].Subject, "'", `'\''`))
 			}
@@ -106,6 +109,29 @@ give the values that a line omits.`,
 	flags.BoolVar(&shouldReinstate, "reinstate", false, "grant the key, or every key of the file, although it was revoked")
 	addPrepareFlag(command, &preparePath)
 	return command
+}
+
+// checkGrantLevels refuses at once the permissions that the nodes would defer until the timeout.
+func checkGrantLevels(ctx context.Context, logClient *client.Client, shards []entry.ShardName, grants []client.GrantRequest) error {
+	for index := range grants {
+		level := (&entry.Entry{Kind: entry.KindGrant, NewGrant: &grants[index].Grant}).GetFeatureLevel()
+		if level > entry.FeatureLevelInitial && len(shards) > 0 {
+			return requireFeatureLevel(ctx, logClient, shards[0].GetCountry(), level, "a grant of "+grants[index].Permissions.String())
+		}
+	}
+	return nil
+}
+
+// requireFeatureLevel needs a majority of the registry only to refuse.
+func requireFeatureLevel(ctx context.Context, logClient *client.Client, country string, level entry.FeatureLevel, operation string) error {
+	state, err := logClient.GetCachedRegistry(ctx, country)
+	if err == nil && state.GetFeatureLevel() < level {
+		state, err = logClient.GetRegistry(ctx, country)
+	}
+	if err != nil {
+		return err
+	}
+	return state.RequireFeatureLevel(level, operation)
 }
 
 // reinstateAndGrant lifts the revocations of the keys of grants, and runs change, which issues them.

@@ -14,7 +14,7 @@ import (
 
 func newHistoryCommand(app *application) *cobra.Command {
 	var minPosition uint64
-	var allowIncomplete bool
+	var allowIncomplete, isOwn bool
 	var times timeRange
 	command := &cobra.Command{
 		Use:   "history SHARDS KEY",
@@ -53,8 +53,11 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				}
 				queries[shard] = client.Query{To: head.Size, AllowIncomplete: allowIncomplete}
 			}
-			eventCount := 0
-			for event, err := range custody.ReadHistory(ctx, app.logClient, queries, key) {
+			eventCount, readHistory, noun := 0, custody.ReadHistory, "event"
+			if isOwn {
+				readHistory, noun = client.ReadOwnHistory, "own event"
+			}
+			for event, err := range readHistory(ctx, app.logClient, queries, key) {
 				if err != nil {
 					return err
 				}
@@ -63,11 +66,12 @@ An erased event shows only its type and the position of its tombstone.` + shards
 				}
 			}
 			if eventCount == 0 {
-				app.printNotice("%s has no event with key %q", arguments[0], key)
+				app.printNotice("%s has no %s with key %q", arguments[0], noun, key)
 			}
 			return nil
 		},
 	}
+	addOwnFlag(command, &isOwn)
 	times.addFlags(command.Flags())
 	addMinPositionFlag(command, &minPosition)
 	command.Flags().BoolVar(&allowIncomplete, "allow-incomplete", false, "accept one replica's list, which can omit events, while a shard has no majority")

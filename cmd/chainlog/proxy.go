@@ -32,7 +32,9 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
   GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
                                     resume with after=POSITION:CHAIN_HASH in place of from
   GET  /v1/read?shard=S             also from, after, to and min_position
-  GET  /v1/get?shard=S&key=K        also /v1/history, and /v1/holdings with party; all take min_position`,
+  GET  /v1/get?shard=S&key=K        also /v1/history, and /v1/holdings with party; all take min_position
+
+With own=true, subscribe, read and history give only the key's own entries, and need only read-own.`,
 		Example: `  chainlog proxy --listen 127.0.0.1:7600
   curl -H "Authorization: Bearer $(cat .chainlog-proxy/token)" 'http://127.0.0.1:7600/v1/get?shard=nl/rtm&key=CSQU3054383'`,
 		Args: cobra.NoArgs,

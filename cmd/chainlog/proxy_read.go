@@ -26,10 +26,10 @@ type readRoute struct {
 
 var readRoutes = map[string]readRoute{
 	"/v1/get":       {newGetCommand, []string{"shard", "key"}, []string{"min_position"}, false},
-	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position", "since", "until"}, false},
+	"/v1/history":   {newHistoryCommand, []string{"shard", "key"}, []string{"min_position", "since", "until", "own"}, false},
 	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after", "after_base64"}, false},
-	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to", "since", "until", "types"}, false},
-	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after", "since", "types"}, true},
+	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to", "since", "until", "types", "own"}, false},
+	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after", "since", "types", "own"}, true},
 }
 
 // parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.
@@ -101,15 +101,19 @@ func (r readRoute) runCommand(app *application, request *http.Request, body *res
 		}
 	}
 	if r.isSubscription {
-		app.acceptSubscription = func(shard entry.ShardName) error { return app.sendSubscriptionStatus(request.Context(), shard, body) }
+		app.acceptSubscription = func(shard entry.ShardName, isPermitted bool) error {
+			return app.sendSubscriptionStatus(request.Context(), shard, isPermitted, body)
+		}
 	}
 	return command.RunE(command, arguments)
 }
 
 // sendSubscriptionStatus does not wait for the first entry, which may be hours away.
-func (app *application) sendSubscriptionStatus(ctx context.Context, shard entry.ShardName, body *responseStream) error {
-	if err := app.logClient.CheckReadPermission(ctx, shard); entry.GetCode(err) == entry.CodePermissionDenied && !shard.IsRegistry() {
-		return err
+func (app *application) sendSubscriptionStatus(ctx context.Context, shard entry.ShardName, isPermitted bool, body *responseStream) error {
+	if !isPermitted && !shard.IsRegistry() {
+		if err := app.logClient.CheckReadPermission(ctx, shard); entry.GetCode(err) == entry.CodePermissionDenied {
+			return err
+		}
 	}
 	_, err := body.Write(nil)
 	return err

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -21,6 +22,7 @@ type readOptions struct {
 	after       client.Cursor
 	minPosition uint64
 	isFollowing bool
+	isOwn       bool
 	node        string
 	times       timeRange
 	// typePrefixes, unless it is empty, selects the entries with an event whose type has one of them.
@@ -45,7 +47,8 @@ To resume, use --cursor-file, or give the position and chain hash of the last en
 processed to --after. If a restore has lost that entry, it exits with 5.`,
 		Example: `  chainlog read nl/rtm
   chainlog read NLRTM --from 1000 --follow --json
-  chainlog read 'nl/*' --since 8h --types customs_ --cursor-file shift.cursor`,
+  chainlog read 'nl/*' --since 8h --types customs_ --cursor-file shift.cursor
+  chainlog read 'nl/*' --own --key-file broker.key`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			_, options.printsShard = parseWildcard(arguments[0])
@@ -81,13 +84,14 @@ processed to --after. If a restore has lost that entry, it exits with 5.`,
 	flags.StringSliceVar(&options.typePrefixes, "types", nil, "print only entries with an event whose type starts with one of these `PREFIXES`; --json adds tombstones")
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep printing new entries until interrupted")
 	flags.StringVar(&options.node, "node", "", "read only from the replica on this `NODE`")
+	addOwnFlag(command, &options.isOwn)
 	options.times.addFlags(flags)
 	addMinPositionFlag(command, &options.minPosition)
 	return command
 }
 
 func checkReadFlags(flags *pflag.FlagSet, options *readOptions) error {
-	for _, pair := range [][2]string{{"after", "from"}, {"after", "cursor-file"}, {"from", "cursor-file"}, {"follow", "until"}} {
+	for _, pair := range [][2]string{{"after", "from"}, {"after", "cursor-file"}, {"from", "cursor-file"}, {"follow", "until"}, {"own", "node"}} {
 		if flags.Changed(pair[0]) && flags.Changed(pair[1]) {
 			return newUsageError("--%s and --%s exclude each other", pair[0], pair[1])
 		}
@@ -115,7 +119,11 @@ func readShards(ctx context.Context, app *application, pattern string, options r
 	}
 	readShard := func(ctx context.Context, shard entry.ShardName) error { return app.readShard(ctx, shard, options) }
 	if options.isFollowing {
-		return followShards(ctx, app.logClient, pattern, shards, readShard)
+		permission := entry.PermissionRead
+		if options.isOwn {
+			permission = entry.PermissionReadOwn
+		}
+		return followShards(ctx, app.logClient, pattern, shards, permission, readShard)
 	}
 	for _, shard := range shards {
 		if err := readShard(ctx, shard); err != nil {
@@ -137,19 +145,19 @@ func (o *readOptions) selectsRecord(record *client.Record, isJSON bool) bool {
 }
 
 // findPositions returns the range that o selects in a shard whose head has size.
-func (o *readOptions) findPositions(ctx context.Context, logClient *client.Client, shard entry.ShardName, size uint64) (from, to uint64, err error) {
+func (o *readOptions) findPositions(size uint64, findFirstPosition func(minTime time.Time, lastPosition uint64) (uint64, error)) (from, to uint64, err error) {
 	from, to = max(o.from, o.after.Position+1), cmp.Or(o.to, math.MaxUint64)
 	if !o.isFollowing {
 		to = min(to, size)
 	}
 	if until := o.times.until.instant; until != nil {
-		if to, err = client.FindFirstPosition(ctx, logClient, shard, *until, to); err != nil {
+		if to, err = findFirstPosition(*until, to); err != nil {
 			return 0, 0, err
 		}
 		to--
 	}
 	if o.searchesStart() {
-		first, err := client.FindFirstPosition(ctx, logClient, shard, *o.times.since.instant, min(to, size))
+		first, err := findFirstPosition(*o.times.since.instant, min(to, size))
 		return max(from, first), to, err
 	}
 	return from, to, nil
@@ -179,6 +187,9 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 			return err
 		}
 	}
+	if options.isOwn {
+		return readOwnEntries(ctx, app, shard, options, recordDelivery)
+	}
 	total, consumerOptions := int64(-1), client.ConsumerOptions{After: options.after, Node: options.node}
 	if !options.isFollowing || options.minPosition > 0 || options.searchesStart() {
 		head, err := app.getCurrentHead(ctx, shard, options.minPosition)
@@ -190,7 +201,9 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 			consumerOptions.MinSourcePosition = head.Size
 		}
 	}
-	from, to, err := options.findPositions(ctx, app.logClient, shard, consumerOptions.KnownHead.Size)
+	from, to, err := options.findPositions(consumerOptions.KnownHead.Size, func(minTime time.Time, lastPosition uint64) (uint64, error) {
+		return client.FindFirstPosition(ctx, app.logClient, shard, minTime, lastPosition)
+	})
 	switch {
 	case err != nil:
 		return err
@@ -210,7 +223,7 @@ func (app *application) readShard(ctx context.Context, shard entry.ShardName, op
 	}
 	defer consumer.Close()
 	if app.acceptSubscription != nil {
-		if err := app.acceptSubscription(shard); err != nil {
+		if err := app.acceptSubscription(shard, false); err != nil {
 			return err
 		}
 	}

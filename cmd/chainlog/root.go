@@ -49,7 +49,7 @@ type application struct {
 	unconfirmedWildcard *unconfirmedWildcard
 	// proxyCursors is set for a request of the proxy, and acceptSubscription for one that follows a shard.
 	proxyCursors       *proxy.CursorStore
-	acceptSubscription func(entry.ShardName) error
+	acceptSubscription func(shard entry.ShardName, isPermitted bool) error
 	// sharedViewClient, if set, keeps connections to views across the invocations of one process.
 	sharedViewClient *viewservice.Client
 }

@@ -46,7 +46,7 @@ Give the password in PGPASSWORD or ~/.pgpass, since other users can see a comman
 			if err := app.printReady(); err != nil {
 				return err
 			}
-			return followShards(ctx, app.logClient, arguments[0], shards, database.CopyShard)
+			return followShards(ctx, app.logClient, arguments[0], shards, entry.PermissionRead, database.CopyShard)
 		},
 	}
 	command.Flags().StringVar(&databaseURL, "database", "", "connection `URL` (default: from PGHOST, PGDATABASE and the like)")
@@ -54,13 +54,13 @@ Give the password in PGPASSWORD or ~/.pgpass, since other users can see a comman
 }
 
 // followShards calls follow concurrently for shards, and for each that the wildcard pattern gains. The first error ends all calls.
-func followShards(ctx context.Context, logClient *client.Client, pattern string, shards []entry.ShardName, follow func(context.Context, entry.ShardName) error) error {
+func followShards(ctx context.Context, logClient *client.Client, pattern string, shards []entry.ShardName, permission entry.Permissions, follow func(context.Context, entry.ShardName) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range shards {
 		group.Go(func() error { return follow(ctx, shard) })
 	}
 	if country, isWildcard := parseWildcard(pattern); isWildcard {
-		for shard := range logClient.WatchNewShards(ctx, []string{country}, shards) {
+		for shard := range client.WatchPermittedShards(ctx, logClient, []string{country}, shards, permission) {
 			group.Go(func() error { return follow(ctx, shard) })
 		}
 	}

@@ -76,9 +76,9 @@ func (q *Query) ListPins(history History) (pins []*api.Pin, _ error) {
 	return pins[:min(len(pins), maxPins)], nil
 }
 
-// allowsEntries reports whether grant is live and has another permission than read.
+// allowsEntries reports whether grant is live and not read-only.
 func (q *Query) allowsEntries(grant verifier.Grant) bool {
-	return grant.IsLive(q.timestamp) && grant.Permissions != entry.PermissionRead
+	return grant.IsLive(q.timestamp) && !grant.Permissions.IsReadOnly()
 }
 
 // holdsOnlyUsedGrants reports whether each held grant is used, or has the subject of a live used one and one of its ancestors

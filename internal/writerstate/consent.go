@@ -35,7 +35,7 @@ type candidate struct {
 	isLive, isInherited bool
 }
 
-func (c *candidate) allowsEntries() bool { return c.issued.permissions != entry.PermissionRead }
+func (c *candidate) allowsEntries() bool { return !c.issued.permissions.IsReadOnly() }
 
 func (c *candidate) isSelfIssued() bool { return c.issued.signerKey == c.assigned.key }
 
@@ -102,9 +102,9 @@ func hasReplacedSubject(current *entry.Grant, used []*candidate) bool {
 	})
 }
 
-// allowCommonEntry reports whether first and second share an event type, or a permission other than append, read and hold.
+// allowCommonEntry reports whether first and second share an event type, or a permission other than append, hold and those to read.
 func allowCommonEntry(first, second *entry.Grant) bool {
-	if common := first.Permissions & second.Permissions &^ (entry.PermissionRead | entry.PermissionHold); common != entry.PermissionAppend {
+	if common := first.Permissions & second.Permissions &^ (entry.ReadPermissions | entry.PermissionHold); common != entry.PermissionAppend {
 		return common != 0
 	}
 	return len(first.TypePrefixes) == 0 || slices.ContainsFunc(first.TypePrefixes, second.AllowsType) || slices.ContainsFunc(second.TypePrefixes, first.AllowsType)

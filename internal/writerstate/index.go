@@ -14,6 +14,9 @@ const (
 	indexPageBytes = 1 << 20
 )
 
+// assignmentKinds are those of the entries that can give a grant to a key.
+var assignmentKinds = []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate}
+
 // Index lists the grants that each key has ever held, including those that checkpoints have pruned. It belongs
 // to one Store, which it reads on first use. The zero value is empty, and it is safe for concurrent use.
 type Index struct {
@@ -53,7 +56,7 @@ func (x *Index) listAssignments(store Store, key entry.PublicKey, lastPosition u
 	if x.indexedPositions == nil {
 		x.indexedPositions, x.assignmentsByKey, x.rotationsByGrant = map[entry.Kind]uint64{}, map[entry.PublicKey][]uint64{}, map[uint64][]uint64{}
 	}
-	for _, kind := range []entry.Kind{entry.KindGenesis, entry.KindInherit, entry.KindGrant, entry.KindRotate} {
+	for _, kind := range assignmentKinds {
 		for x.indexedPositions[kind] < lastPosition {
 			if err := x.addPage(store, kind, lastPosition); err != nil {
 				return nil, err

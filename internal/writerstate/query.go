@@ -1,5 +1,5 @@
 // Package writerstate answers GetWriterState: which grants a key holds, has accepted, and has lost
-// by rotation. Nothing here is part of a verdict.
+// by rotation. It also derives the Scope of read-own. Nothing here is part of a verdict.
 package writerstate
 
 import (
@@ -45,6 +45,8 @@ type Query struct {
 	openedAt         uint64
 	inheritedCreator uint64
 	revokedKey       *api.RevokedKey
+	// restriction is nil unless RestrictToDescendants was called.
+	restriction *restriction
 }
 
 // NewQuery copies from state what request asks about key.
@@ -138,7 +140,7 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 			}
 		}
 		switch targets := q.listTargets(grant, isAccepted[i]); {
-		case !isAccepted[i] && !q.request.IncludeUnaccepted && len(targets) == 0:
+		case !isAccepted[i] && !q.request.IncludeUnaccepted && len(targets) == 0, !q.restriction.allowsGrant(grant.Position):
 		case pageBytes >= maxPageBytes:
 			response.NextGrant = cmp.Or(response.NextGrant, grant.GetAssignedAt())
 		case grant.GetAssignedAt() >= q.request.FromGrant:
@@ -166,7 +168,7 @@ func (q *Query) BuildResponse(history History) (*api.GetWriterStateResponse, err
 	if response.FormerGrants, err = q.listFormerGrants(history); q.request.IncludeFormer {
 		response.ParentKeys = q.listParentKeys(response.FormerGrants)
 	}
-	return response, err
+	return q.restriction.filterResponse(response), err
 }
 
 // listParentKeys maps the positions of former and of the first live held grants to the keys of their parents.
@@ -180,7 +182,7 @@ func (q *Query) listParentKeys(former []*api.FormerGrant) map[uint64][]byte {
 		isFormer[grant.Position] = true
 	}
 	addGrant := func(grant *entry.GrantState, isListed bool) {
-		if key := q.parentKeys[grant.Parent]; isListed {
+		if key := q.parentKeys[grant.Parent]; isListed && q.restriction.allowsGrant(grant.Position) {
 			keys[grant.Position] = key[:]
 		}
 	}
@@ -204,6 +206,11 @@ func (q *Query) listSuccessors(history History) (*api.Successors, error) {
 			continue
 		}
 		isVisited[held.grant] = true
+		if isVisible, err := q.restriction.allowsPastGrant(history, held.grant); err != nil {
+			return nil, err
+		} else if !isVisible {
+			continue
+		}
 		for _, position := range held.laterRotations {
 			assigned, err := history.readAssignment(position)
 			if err != nil || len(successors.PublicKeys) == maxSuccessorKeys {
@@ -231,12 +238,12 @@ func (q *Query) listTargets(grant *verifier.Grant, isAccepted bool) (targets []u
 // listFormerGrants returns the live grants that the key has lost by rotation, and the pending copies that it may yet receive.
 func (q *Query) listFormerGrants(history History) (former []*api.FormerGrant, _ error) {
 	for _, grant := range q.pendingCopies {
-		if grant.IsLive(q.timestamp) && len(former) < maxFormerGrants {
+		if grant.IsLive(q.timestamp) && len(former) < maxFormerGrants && q.restriction.allowsGrant(grant.Position) {
 			former = append(former, &api.FormerGrant{Position: grant.Position, PublicKey: grant.PublicKey[:], RotatedAt: grant.GetAssignedAt()})
 		}
 	}
 	for _, grant := range q.rotated {
-		if grant.PublicKey == q.key || !grant.IsLive(q.timestamp) || len(former) == maxFormerGrants {
+		if grant.PublicKey == q.key || !grant.IsLive(q.timestamp) || len(former) == maxFormerGrants || !q.restriction.allowsGrant(grant.Position) {
 			continue
 		}
 		for _, position := range append([]uint64{grant.Position}, grant.Rotations[:len(grant.Rotations)-1]...) {

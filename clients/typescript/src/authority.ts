@@ -1,10 +1,19 @@
 import { type Decoder, encodeBytes, encodeInt64, encodeList, encodeUint8, encodeVarint, KEY_SIZE } from "./encoding.js";
 
 /** The permission bits of a grant. */
-export const Permission = { append: 1, read: 2, grant: 4, erase: 8, attest: 16, configure: 32, hold: 64 } as const;
+export const Permission = {
+  append: 1,
+  read: 2,
+  grant: 4,
+  erase: 8,
+  attest: 16,
+  configure: 32,
+  hold: 64,
+  readOwn: 128,
+} as const;
 /** The permissions that every shard has. Any other set has the long encoding. */
 const ALL_PERMISSIONS = 63;
-const KNOWN_PERMISSIONS = ALL_PERMISSIONS | Permission.hold;
+const KNOWN_PERMISSIONS = ALL_PERMISSIONS | Permission.hold | Permission.readOwn;
 const MAX_DEPTH = 32;
 
 /** The keys of a grant, of which `threshold` must sign. Only grant 0 can have more than one. */
@@ -110,7 +119,8 @@ export function allowsType(grant: Pick<GrantFields, "typePrefixes">, type: strin
 
 /** Reports whether `inner` has no more authority than `outer`. */
 export function isWithin(inner: GrantFields, outer: GrantFields): boolean {
-  if ((inner.permissions & ~outer.permissions) !== 0 || inner.depth > outer.depth) return false;
+  const allowed = outer.permissions | (outer.permissions & Permission.read ? Permission.readOwn : 0);
+  if ((inner.permissions & ~allowed) !== 0 || inner.depth > outer.depth) return false;
   if (outer.expiresAt !== 0n && (inner.expiresAt === 0n || inner.expiresAt > outer.expiresAt)) return false;
   if ((inner.permissions & Permission.append) === 0 || outer.typePrefixes.length === 0) return true;
   return inner.typePrefixes.length > 0 && inner.typePrefixes.every((prefix) => allowsType(outer, prefix));

@@ -905,6 +905,8 @@ type GetWriterStateRequest struct {
 	IncludeMissedGrants bool `protobuf:"varint,120,opt,name=include_missed_grants,json=includeMissedGrants,proto3" json:"include_missed_grants,omitempty"`
 	// Omit from missed_grants the flattened copies that the replica has yet to compare with the other shards, instead of failing with "not_ready".
 	OmitUncomparedCopies bool `protobuf:"varint,121,opt,name=omit_uncompared_copies,json=omitUncomparedCopies,proto3" json:"omit_uncompared_copies,omitempty"`
+	// Answer a caller with read-own about another key too, with only the grants that descend from the caller's.
+	AllowDescendantsOnly bool `protobuf:"varint,140,opt,name=allow_descendants_only,json=allowDescendantsOnly,proto3" json:"allow_descendants_only,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1040,6 +1042,13 @@ func (x *GetWriterStateRequest) GetIncludeMissedGrants() bool {
 func (x *GetWriterStateRequest) GetOmitUncomparedCopies() bool {
 	if x != nil {
 		return x.OmitUncomparedCopies
+	}
+	return false
+}
+
+func (x *GetWriterStateRequest) GetAllowDescendantsOnly() bool {
+	if x != nil {
+		return x.AllowDescendantsOnly
 	}
 	return false
 }
@@ -3196,6 +3205,154 @@ func (x *FindPositionsResponse) GetRegistryPosition() uint64 {
 	return 0
 }
 
+type FindOwnPositionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// As in FindPositionsRequest. Empty selects all of the caller's entries.
+	KeyHashes    []byte `protobuf:"bytes,2,opt,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	FromPosition uint64 `protobuf:"varint,3,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
+	// Inclusive and required. The call waits for a head that covers it.
+	ToPosition uint64 `protobuf:"varint,4,opt,name=to_position,json=toPosition,proto3" json:"to_position,omitempty"`
+	// 0 selects 1,000; the maximum is 65,536. A list of this length may continue after its last position.
+	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOwnPositionsRequest) Reset() {
+	*x = FindOwnPositionsRequest{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOwnPositionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOwnPositionsRequest) ProtoMessage() {}
+
+func (x *FindOwnPositionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOwnPositionsRequest.ProtoReflect.Descriptor instead.
+func (*FindOwnPositionsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *FindOwnPositionsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *FindOwnPositionsRequest) GetKeyHashes() []byte {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *FindOwnPositionsRequest) GetFromPosition() uint64 {
+	if x != nil {
+		return x.FromPosition
+	}
+	return 0
+}
+
+func (x *FindOwnPositionsRequest) GetToPosition() uint64 {
+	if x != nil {
+		return x.ToPosition
+	}
+	return 0
+}
+
+func (x *FindOwnPositionsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type FindOwnPositionsResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Positions        []uint64               `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	RegistryPosition uint64                 `protobuf:"varint,2,opt,name=registry_position,json=registryPosition,proto3" json:"registry_position,omitempty"`
+	// The chain hashes of from_position - 1 and of to_position, by which a reader notices a restore between two calls.
+	PreviousChainHash []byte `protobuf:"bytes,3,opt,name=previous_chain_hash,json=previousChainHash,proto3" json:"previous_chain_hash,omitempty"`
+	LastChainHash     []byte `protobuf:"bytes,4,opt,name=last_chain_hash,json=lastChainHash,proto3" json:"last_chain_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FindOwnPositionsResponse) Reset() {
+	*x = FindOwnPositionsResponse{}
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOwnPositionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOwnPositionsResponse) ProtoMessage() {}
+
+func (x *FindOwnPositionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOwnPositionsResponse.ProtoReflect.Descriptor instead.
+func (*FindOwnPositionsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *FindOwnPositionsResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *FindOwnPositionsResponse) GetRegistryPosition() uint64 {
+	if x != nil {
+		return x.RegistryPosition
+	}
+	return 0
+}
+
+func (x *FindOwnPositionsResponse) GetPreviousChainHash() []byte {
+	if x != nil {
+		return x.PreviousChainHash
+	}
+	return nil
+}
+
+func (x *FindOwnPositionsResponse) GetLastChainHash() []byte {
+	if x != nil {
+		return x.LastChainHash
+	}
+	return nil
+}
+
 type GetCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3211,7 +3368,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3380,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[38]
+	mi := &file_chainlog_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3393,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetCheckpointRequest) GetShard() string {
@@ -3276,7 +3433,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3445,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[39]
+	mi := &file_chainlog_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3458,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetCheckpointResponse) GetHead() []byte {
@@ -3353,7 +3510,7 @@ type CheckReadPermissionRequest struct {
 
 func (x *CheckReadPermissionRequest) Reset() {
 	*x = CheckReadPermissionRequest{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3522,7 @@ func (x *CheckReadPermissionRequest) String() string {
 func (*CheckReadPermissionRequest) ProtoMessage() {}
 
 func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[40]
+	mi := &file_chainlog_v1_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3535,7 @@ func (x *CheckReadPermissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionRequest.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{40}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckReadPermissionRequest) GetShard() string {
@@ -3417,7 +3574,7 @@ type CheckReadPermissionResponse struct {
 
 func (x *CheckReadPermissionResponse) Reset() {
 	*x = CheckReadPermissionResponse{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3586,7 @@ func (x *CheckReadPermissionResponse) String() string {
 func (*CheckReadPermissionResponse) ProtoMessage() {}
 
 func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[41]
+	mi := &file_chainlog_v1_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3599,7 @@ func (x *CheckReadPermissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReadPermissionResponse.ProtoReflect.Descriptor instead.
 func (*CheckReadPermissionResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{41}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{43}
 }
 
 // RelayOffer tells a source that the caller will serve what it receives to others.
@@ -3462,7 +3619,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[42]
+	mi := &file_chainlog_v1_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3631,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[42]
+	mi := &file_chainlog_v1_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3644,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{42}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayOffer) GetPort() uint32 {
@@ -3530,7 +3687,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chainlog_v1_log_proto_msgTypes[43]
+	mi := &file_chainlog_v1_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3699,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_log_proto_msgTypes[43]
+	mi := &file_chainlog_v1_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3712,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{43}
+	return file_chainlog_v1_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Relay) GetAddress() string {
@@ -3642,7 +3799,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\frequire_open\x18F \x01(\bR\vrequireOpen\"]\n" +
 	"\x11GetLeaderResponse\x12/\n" +
 	"\x06leader\x18\x01 \x01(\v2\x17.chainlog.v1.LeaderHintR\x06leader\x12\x17\n" +
-	"\amove_to\x18P \x01(\tR\x06moveTo\"\xd3\x04\n" +
+	"\amove_to\x18P \x01(\tR\x06moveTo\"\x8a\x05\n" +
 	"\x15GetWriterStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3661,7 +3818,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\x04pins\x18Q \x03(\v2\x10.chainlog.v1.PinR\x04pins\x12'\n" +
 	"\x0finclude_issuers\x18R \x01(\bR\x0eincludeIssuers\x122\n" +
 	"\x15include_missed_grants\x18x \x01(\bR\x13includeMissedGrants\x124\n" +
-	"\x16omit_uncompared_copies\x18y \x01(\bR\x14omitUncomparedCopies\"7\n" +
+	"\x16omit_uncompared_copies\x18y \x01(\bR\x14omitUncomparedCopies\x125\n" +
+	"\x16allow_descendants_only\x18\x8c\x01 \x01(\bR\x14allowDescendantsOnly\"7\n" +
 	"\x03Pin\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\fR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\x9f\a\n" +
@@ -3844,7 +4002,20 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12+\n" +
-	"\x11registry_position\x18\x05 \x01(\x04R\x10registryPosition\"\x88\x01\n" +
+	"\x11registry_position\x18\x05 \x01(\x04R\x10registryPosition\"\xaa\x01\n" +
+	"\x17FindOwnPositionsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x02 \x01(\fR\tkeyHashes\x12#\n" +
+	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x1f\n" +
+	"\vto_position\x18\x04 \x01(\x04R\n" +
+	"toPosition\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xbd\x01\n" +
+	"\x18FindOwnPositionsResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12+\n" +
+	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12.\n" +
+	"\x13previous_chain_hash\x18\x03 \x01(\fR\x11previousChainHash\x12&\n" +
+	"\x0flast_chain_hash\x18\x04 \x01(\fR\rlastChainHash\"\x88\x01\n" +
 	"\x14GetCheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12!\n" +
 	"\fmax_position\x18\x02 \x01(\x04R\vmaxPosition\x12&\n" +
@@ -3883,7 +4054,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rAppendService\x12A\n" +
 	"\x06Append\x12\x1a.chainlog.v1.AppendRequest\x1a\x1b.chainlog.v1.AppendResponse\x12J\n" +
 	"\tGetLeader\x12\x1d.chainlog.v1.GetLeaderRequest\x1a\x1e.chainlog.v1.GetLeaderResponse\x12Y\n" +
-	"\x0eGetWriterState\x12\".chainlog.v1.GetWriterStateRequest\x1a#.chainlog.v1.GetWriterStateResponse2\xdf\x06\n" +
+	"\x0eGetWriterState\x12\".chainlog.v1.GetWriterStateRequest\x1a#.chainlog.v1.GetWriterStateResponse2\xc0\a\n" +
 	"\vReadService\x12D\n" +
 	"\aGetHead\x12\x1b.chainlog.v1.GetHeadRequest\x1a\x1c.chainlog.v1.GetHeadResponse\x12S\n" +
 	"\fGetPositions\x12 .chainlog.v1.GetPositionsRequest\x1a!.chainlog.v1.GetPositionsResponse\x12h\n" +
@@ -3893,7 +4064,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"GetRecords\x12\x1e.chainlog.v1.GetRecordsRequest\x1a\x1f.chainlog.v1.GetRecordsResponse\x12P\n" +
 	"\vFindRecords\x12\x1f.chainlog.v1.FindRecordsRequest\x1a .chainlog.v1.FindRecordsResponse\x12V\n" +
-	"\rFindPositions\x12!.chainlog.v1.FindPositionsRequest\x1a\".chainlog.v1.FindPositionsResponse\x12V\n" +
+	"\rFindPositions\x12!.chainlog.v1.FindPositionsRequest\x1a\".chainlog.v1.FindPositionsResponse\x12_\n" +
+	"\x10FindOwnPositions\x12$.chainlog.v1.FindOwnPositionsRequest\x1a%.chainlog.v1.FindOwnPositionsResponse\x12V\n" +
 	"\rGetCheckpoint\x12!.chainlog.v1.GetCheckpointRequest\x1a\".chainlog.v1.GetCheckpointResponse\x12h\n" +
 	"\x13CheckReadPermission\x12'.chainlog.v1.CheckReadPermissionRequest\x1a(.chainlog.v1.CheckReadPermissionResponseB<Z:github.com/ridgeway-exchange/chainlog/internal/rpc/api;apib\x06proto3"
 
@@ -3910,7 +4082,7 @@ func file_chainlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chainlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_chainlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_chainlog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: chainlog.v1.Outcome
 	(*Error)(nil),                       // 1: chainlog.v1.Error
@@ -3951,13 +4123,15 @@ var file_chainlog_v1_log_proto_goTypes = []any{
 	(*FindRecordsResponse)(nil),         // 36: chainlog.v1.FindRecordsResponse
 	(*FindPositionsRequest)(nil),        // 37: chainlog.v1.FindPositionsRequest
 	(*FindPositionsResponse)(nil),       // 38: chainlog.v1.FindPositionsResponse
-	(*GetCheckpointRequest)(nil),        // 39: chainlog.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 40: chainlog.v1.GetCheckpointResponse
-	(*CheckReadPermissionRequest)(nil),  // 41: chainlog.v1.CheckReadPermissionRequest
-	(*CheckReadPermissionResponse)(nil), // 42: chainlog.v1.CheckReadPermissionResponse
-	(*RelayOffer)(nil),                  // 43: chainlog.v1.RelayOffer
-	(*Relay)(nil),                       // 44: chainlog.v1.Relay
-	nil,                                 // 45: chainlog.v1.GetWriterStateResponse.ParentKeysEntry
+	(*FindOwnPositionsRequest)(nil),     // 39: chainlog.v1.FindOwnPositionsRequest
+	(*FindOwnPositionsResponse)(nil),    // 40: chainlog.v1.FindOwnPositionsResponse
+	(*GetCheckpointRequest)(nil),        // 41: chainlog.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 42: chainlog.v1.GetCheckpointResponse
+	(*CheckReadPermissionRequest)(nil),  // 43: chainlog.v1.CheckReadPermissionRequest
+	(*CheckReadPermissionResponse)(nil), // 44: chainlog.v1.CheckReadPermissionResponse
+	(*RelayOffer)(nil),                  // 45: chainlog.v1.RelayOffer
+	(*Relay)(nil),                       // 46: chainlog.v1.Relay
+	nil,                                 // 47: chainlog.v1.GetWriterStateResponse.ParentKeysEntry
 }
 var file_chainlog_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chainlog.v1.AppendRequest.conditional_entries:type_name -> chainlog.v1.ConditionalEntry
@@ -3976,7 +4150,7 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	16, // 13: chainlog.v1.GetWriterStateResponse.unaccepted_grants:type_name -> chainlog.v1.UnacceptedGrant
 	17, // 14: chainlog.v1.GetWriterStateResponse.successors:type_name -> chainlog.v1.Successors
 	14, // 15: chainlog.v1.GetWriterStateResponse.revoked_key:type_name -> chainlog.v1.RevokedKey
-	45, // 16: chainlog.v1.GetWriterStateResponse.parent_keys:type_name -> chainlog.v1.GetWriterStateResponse.ParentKeysEntry
+	47, // 16: chainlog.v1.GetWriterStateResponse.parent_keys:type_name -> chainlog.v1.GetWriterStateResponse.ParentKeysEntry
 	15, // 17: chainlog.v1.RevokedKey.revocations:type_name -> chainlog.v1.KeyRevocation
 	15, // 18: chainlog.v1.RevokedKey.pooled_revocations:type_name -> chainlog.v1.KeyRevocation
 	1,  // 19: chainlog.v1.RevokedKey.reinstatement_refusal:type_name -> chainlog.v1.Error
@@ -3996,23 +4170,25 @@ var file_chainlog_v1_log_proto_depIdxs = []int32{
 	33, // 33: chainlog.v1.ReadService.GetRecords:input_type -> chainlog.v1.GetRecordsRequest
 	35, // 34: chainlog.v1.ReadService.FindRecords:input_type -> chainlog.v1.FindRecordsRequest
 	37, // 35: chainlog.v1.ReadService.FindPositions:input_type -> chainlog.v1.FindPositionsRequest
-	39, // 36: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
-	41, // 37: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
-	5,  // 38: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
-	10, // 39: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
-	13, // 40: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
-	22, // 41: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
-	24, // 42: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
-	26, // 43: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
-	28, // 44: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
-	31, // 45: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
-	34, // 46: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
-	36, // 47: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
-	38, // 48: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
-	40, // 49: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
-	42, // 50: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
+	39, // 36: chainlog.v1.ReadService.FindOwnPositions:input_type -> chainlog.v1.FindOwnPositionsRequest
+	41, // 37: chainlog.v1.ReadService.GetCheckpoint:input_type -> chainlog.v1.GetCheckpointRequest
+	43, // 38: chainlog.v1.ReadService.CheckReadPermission:input_type -> chainlog.v1.CheckReadPermissionRequest
+	5,  // 39: chainlog.v1.AppendService.Append:output_type -> chainlog.v1.AppendResponse
+	10, // 40: chainlog.v1.AppendService.GetLeader:output_type -> chainlog.v1.GetLeaderResponse
+	13, // 41: chainlog.v1.AppendService.GetWriterState:output_type -> chainlog.v1.GetWriterStateResponse
+	22, // 42: chainlog.v1.ReadService.GetHead:output_type -> chainlog.v1.GetHeadResponse
+	24, // 43: chainlog.v1.ReadService.GetPositions:output_type -> chainlog.v1.GetPositionsResponse
+	26, // 44: chainlog.v1.ReadService.GetConsistencyProof:output_type -> chainlog.v1.GetConsistencyProofResponse
+	28, // 45: chainlog.v1.ReadService.GetLeafProof:output_type -> chainlog.v1.GetLeafProofResponse
+	31, // 46: chainlog.v1.ReadService.Read:output_type -> chainlog.v1.ReadResponse
+	34, // 47: chainlog.v1.ReadService.GetRecords:output_type -> chainlog.v1.GetRecordsResponse
+	36, // 48: chainlog.v1.ReadService.FindRecords:output_type -> chainlog.v1.FindRecordsResponse
+	38, // 49: chainlog.v1.ReadService.FindPositions:output_type -> chainlog.v1.FindPositionsResponse
+	40, // 50: chainlog.v1.ReadService.FindOwnPositions:output_type -> chainlog.v1.FindOwnPositionsResponse
+	42, // 51: chainlog.v1.ReadService.GetCheckpoint:output_type -> chainlog.v1.GetCheckpointResponse
+	44, // 52: chainlog.v1.ReadService.CheckReadPermission:output_type -> chainlog.v1.CheckReadPermissionResponse
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -4035,14 +4211,14 @@ func file_chainlog_v1_log_proto_init() {
 		(*FindPositionsRequest_Kind)(nil),
 		(*FindPositionsRequest_KeyHashes)(nil),
 	}
-	file_chainlog_v1_log_proto_msgTypes[38].OneofWrappers = []any{}
+	file_chainlog_v1_log_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_log_proto_rawDesc), len(file_chainlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

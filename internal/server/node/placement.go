@@ -228,7 +228,7 @@ func (n *Node) openShard(definition registry.ShardDefinition, placement replica.
 	}
 	hosted := &hostedShard{Runner: opened, placement: placement}
 	if !definition.Name.IsRegistry() {
-		hosted.reads = n.reads.AddShard(definition.Name, opened.GetStore(), opened)
+		hosted.reads = n.reads.AddShard(definition.Name, opened.GetStore(), shard.ReadReplica{Runner: opened})
 	}
 	n.attachArchive(hosted)
 	return hosted, nil

@@ -16,17 +16,17 @@ import (
 type readHandler struct{ *Service }
 
 // beginRead is waitForAuthorizedHead for a call with a large response.
-func (h readHandler) beginRead(ctx context.Context, name string, minPosition uint64) (*ServedShard, *signedHead, error) {
-	shard, head, err := h.waitForAuthorizedHead(ctx, name, minPosition)
+func (h readHandler) beginRead(ctx context.Context, name string, minPosition uint64, permission entry.Permissions) (*ServedShard, *signedHead, error) {
+	shard, head, err := h.waitForAuthorizedHead(ctx, name, minPosition, permission)
 	if err == nil {
 		err = transport.ReserveResponse(ctx)
 	}
 	return shard, head, err
 }
 
-// waitForAuthorizedHead waits for a head that covers minPosition, for a caller with the read permission.
-func (h readHandler) waitForAuthorizedHead(ctx context.Context, name string, minPosition uint64) (*ServedShard, *signedHead, error) {
-	shard, err := h.AuthorizeCaller(ctx, name, entry.PermissionRead)
+// waitForAuthorizedHead waits for a head that covers minPosition, for a caller with permission.
+func (h readHandler) waitForAuthorizedHead(ctx context.Context, name string, minPosition uint64, permission entry.Permissions) (*ServedShard, *signedHead, error) {
+	shard, err := h.AuthorizeCaller(ctx, name, permission)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -35,7 +35,7 @@ func (h readHandler) waitForAuthorizedHead(ctx context.Context, name string, min
 		return nil, nil, err
 	}
 	// The head may cover a revocation that arrived during the wait.
-	return shard, head, shard.checkPermission(transport.GetPeer(ctx), entry.PermissionRead)
+	return shard, head, shard.checkPermission(transport.GetPeer(ctx), permission)
 }
 
 func (h readHandler) GetHead(ctx context.Context, request *connect.Request[api.GetHeadRequest]) (*connect.Response[api.GetHeadResponse], error) {
@@ -81,7 +81,7 @@ func (h readHandler) GetConsistencyProof(ctx context.Context, request *connect.R
 }
 
 func (h readHandler) Read(ctx context.Context, request *connect.Request[api.ReadRequest]) (*connect.Response[api.ReadResponse], error) {
-	shard, head, err := h.beginRead(ctx, request.Msg.Shard, request.Msg.MinPosition)
+	shard, head, err := h.beginRead(ctx, request.Msg.Shard, request.Msg.MinPosition, entry.PermissionRead)
 	if err == nil && entry.ShardName(request.Msg.Shard).IsRegistry() {
 		err = h.backend.CheckRegistryReader(transport.GetPeer(ctx))
 	}
@@ -100,7 +100,7 @@ func (h readHandler) Read(ctx context.Context, request *connect.Request[api.Read
 }
 
 func (h readHandler) CheckReadPermission(ctx context.Context, request *connect.Request[api.CheckReadPermissionRequest]) (*connect.Response[api.CheckReadPermissionResponse], error) {
-	shard, _, err := h.waitForAuthorizedHead(ctx, request.Msg.Shard, request.Msg.MinPosition)
+	shard, _, err := h.waitForAuthorizedHead(ctx, request.Msg.Shard, request.Msg.MinPosition, entry.PermissionRead)
 	if err != nil {
 		return nil, err
 	}

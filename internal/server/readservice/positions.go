@@ -20,7 +20,7 @@ import (
 
 func (h readHandler) FindPositions(ctx context.Context, request *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error) {
 	from, to := max(request.Msg.FromPosition, 1), request.Msg.ToPosition
-	shard, _, err := h.beginRead(ctx, request.Msg.Shard, to)
+	shard, _, err := h.beginRead(ctx, request.Msg.Shard, to, entry.PermissionRead)
 	if err != nil {
 		return nil, err
 	}

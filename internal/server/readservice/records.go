@@ -31,11 +31,14 @@ func (h readHandler) GetRecords(ctx context.Context, request *connect.Request[ap
 	if treeSize != 0 && treeSize < slices.Max(positions) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "tree_size %d does not cover position %d", treeSize, slices.Max(positions))
 	}
-	shard, head, err := h.beginRead(ctx, request.Msg.Shard, max(request.Msg.MinPosition, slices.Max(positions), treeSize))
+	shard, head, err := h.beginRead(ctx, request.Msg.Shard, max(request.Msg.MinPosition, slices.Max(positions), treeSize), entry.PermissionReadOwn)
 	if err != nil {
 		return nil, err
 	}
 	records, err := shard.readRecords(ctx, cmp.Or(treeSize, head.size), positions, true)
+	if err == nil {
+		err = shard.checkRecordsReadable(ctx, head, records)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +46,7 @@ func (h readHandler) GetRecords(ctx context.Context, request *connect.Request[ap
 }
 
 func (h readHandler) FindRecords(ctx context.Context, request *connect.Request[api.FindRecordsRequest]) (*connect.Response[api.FindRecordsResponse], error) {
-	shard, head, err := h.beginRead(ctx, request.Msg.Shard, max(request.Msg.MinPosition, request.Msg.ToPosition))
+	shard, head, err := h.beginRead(ctx, request.Msg.Shard, max(request.Msg.MinPosition, request.Msg.ToPosition), entry.PermissionRead)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +72,7 @@ func (h readHandler) FindRecords(ctx context.Context, request *connect.Request[a
 }
 
 func (h readHandler) GetCheckpoint(ctx context.Context, request *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error) {
-	shard, head, err := h.beginRead(ctx, request.Msg.Shard, request.Msg.MaxPosition)
+	shard, head, err := h.beginRead(ctx, request.Msg.Shard, request.Msg.MaxPosition, entry.PermissionRead)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
 
@@ -61,6 +62,7 @@ type ServedShard struct {
 	removed chan struct{}
 	// head is the latest majority-signed head, and cosignedHead the latest that witnesses cosigned too.
 	head, cosignedHead headSlot
+	lineages           writerstate.Lineages
 }
 
 func newShard(service *Service, name entry.ShardName, store *storage.ShardStore, replica Replica) *ServedShard {
@@ -116,7 +118,7 @@ func (s *ServedShard) checkPermission(peer transport.Peer, permission entry.Perm
 	if err := s.replica.CheckServing(); err != nil {
 		return err
 	}
-	if s.name.IsRegistry() && permission == entry.PermissionRead {
+	if s.name.IsRegistry() && permission.IsReadOnly() {
 		return nil
 	}
 	return s.replica.Authorize(peer, permission)

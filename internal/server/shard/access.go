@@ -45,7 +45,7 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 		return err
 	}
 	if !s.HasPermission(caller.PublicKey, permission) {
-		if permission == entry.PermissionRead && s.env.AuthenticateNode(caller) == nil {
+		if permission.IsReadOnly() && s.env.AuthenticateNode(caller) == nil {
 			return s.CheckNetwork(caller)
 		}
 		isPermittedAt := func(timestamp int64) bool { return s.hasPermissionAt(caller.PublicKey, permission, timestamp) }
@@ -55,10 +55,9 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 		if err := s.getClock().CheckExpired(isPermittedAt); err != nil {
 			return err
 		}
-		return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in shard %s; issue one with `chainlog grant`",
-			caller.PublicKey, permission, s.name)
+		return newPermissionError(s, caller.PublicKey, permission)
 	}
-	if permission != entry.PermissionRead {
+	if !permission.IsReadOnly() {
 		return nil
 	}
 	// An abandoned registry lacks the current allowlist.
@@ -75,6 +74,27 @@ func (s *Runner) Authorize(caller transport.Peer, permission entry.Permissions) 
 		return err
 	}
 	return s.compactions.CheckServing()
+}
+
+func newPermissionError(s *Runner, key entry.PublicKey, permission entry.Permissions) error {
+	required, remedy := permission.String(), "issue one with `chainlog grant`"
+	if permission == entry.PermissionReadOwn {
+		required = "read-own or read"
+	} else if permission == entry.PermissionRead && s.HasPermission(key, entry.PermissionReadOwn) {
+		remedy = "its read-own allows only `chainlog read --own` and `chainlog history --own`"
+	}
+	return entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with the %s permission in shard %s; %s", key, required, s.name, remedy)
+}
+
+// ReadReplica is the readservice.Replica of a shard with events.
+type ReadReplica struct{ *Runner }
+
+// ListReadOwnGrants returns the positions of the grants by which key passes Authorize with entry.PermissionReadOwn.
+func (r ReadReplica) ListReadOwnGrants(key entry.PublicKey) (positions []uint64) {
+	now := r.getClock().GetLatestTime()
+	r.verifierMutex.Lock()
+	defer r.verifierMutex.Unlock()
+	return writerstate.ListReadOwnGrants(r.applier.GetVerifier(), key, now)
 }
 
 // CheckNetwork fails if the allowlist keeps the shard's records from caller's address. A registry's are public.
@@ -132,7 +152,7 @@ func (s *Runner) ListGrants(key entry.PublicKey, permission entry.Permissions) (
 }
 
 // GetWriterState returns the live grants and the streams of key, as of a position that covers every
-// entry acknowledged before the call. Another caller than the key's holder needs the read permission.
+// entry acknowledged before the call. Another caller than the key's holder needs the read permission, or read-own for its descendants.
 func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key entry.PublicKey, request *api.GetWriterStateRequest) (*api.GetWriterStateResponse, error) {
 	if err := s.confirmPositionOrPending(ctx); err != nil {
 		return nil, err
@@ -140,17 +160,24 @@ func (s *Runner) GetWriterState(ctx context.Context, caller transport.Peer, key 
 	if err := s.checkRoute(entry.ShardName(request.GetForPort())); err != nil {
 		return nil, err
 	}
+	var isRestricted bool
 	if (key != caller.PublicKey || request.GetIncludeMissedGrants()) && !s.name.IsRegistry() {
 		if err := s.Authorize(caller, entry.PermissionRead); err != nil {
-			return nil, err
+			if isRestricted = entry.GetCode(err) == entry.CodePermissionDenied && writerstate.AllowsRestriction(request) &&
+				s.Authorize(caller, entry.PermissionReadOwn) == nil; !isRestricted {
+				return nil, err
+			}
 		}
 	}
 	if err := transport.ReserveResponse(ctx); err != nil {
 		return nil, err
 	}
+	now := s.getClock().GetLatestTime()
 	s.verifierMutex.Lock()
 	query, err := writerstate.NewQuery(s.applier.GetVerifier(), key, request)
-	if err == nil {
+	if err == nil && isRestricted {
+		query.RestrictToDescendants(s.applier.GetVerifier(), caller.PublicKey, now)
+	} else if err == nil {
 		query.AddPooledRevocations(s.applier.GetVerifier(), s.env.Revocations.ListRevocationsOf)
 	}
 	s.verifierMutex.Unlock()

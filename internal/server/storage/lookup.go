@@ -21,7 +21,7 @@ func makeKeyTerm(keyHash entry.KeyHash) index.Term {
 }
 
 func makeSequenceTerm(grant uint64, stream uint8, sequence uint64) index.Term {
-	return index.Term{High: grant<<8 | uint64(stream), Low: sequence}
+	return index.Term{High: grant<<index.StreamBits | uint64(stream), Low: sequence}
 }
 
 func makeKindTerm(kind entry.Kind) index.Term { return index.Term{High: uint64(kind)} }

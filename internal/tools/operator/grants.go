@@ -84,9 +84,9 @@ func SelectGrants(ctx context.Context, logClient *client.Client, source, destina
 			selection.Missed = append(selection.Missed, grant.GrantState)
 		case isWithdrawn[grant.Position]:
 			selection.Withdrawn = append(selection.Withdrawn, grant.GrantState)
-		case isUnaccepted[grant.Position] && !isAcceptedSubject[grantHolder{grant.PublicKey, grant.Subject}] && len(grant.Rotations) > 0 && grant.Permissions != entry.PermissionRead:
+		case isUnaccepted[grant.Position] && !isAcceptedSubject[grantHolder{grant.PublicKey, grant.Subject}] && len(grant.Rotations) > 0 && !grant.Permissions.IsReadOnly():
 			selection.Unaccepted = append(selection.Unaccepted, grant.GrantState)
-			if grant.Permissions, grant.TypePrefixes, grant.Depth = grant.Permissions&entry.PermissionRead, nil, 0; grant.Permissions != 0 {
+			if grant.Permissions, grant.TypePrefixes, grant.Depth = grant.Permissions&entry.ReadPermissions, nil, 0; grant.Permissions != 0 {
 				selection.Own = append(selection.Own, grant.GrantState)
 			}
 		default:

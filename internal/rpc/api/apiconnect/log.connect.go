@@ -64,6 +64,9 @@ const (
 	// ReadServiceFindPositionsProcedure is the fully-qualified name of the ReadService's FindPositions
 	// RPC.
 	ReadServiceFindPositionsProcedure = "/chainlog.v1.ReadService/FindPositions"
+	// ReadServiceFindOwnPositionsProcedure is the fully-qualified name of the ReadService's
+	// FindOwnPositions RPC.
+	ReadServiceFindOwnPositionsProcedure = "/chainlog.v1.ReadService/FindOwnPositions"
 	// ReadServiceGetCheckpointProcedure is the fully-qualified name of the ReadService's GetCheckpoint
 	// RPC.
 	ReadServiceGetCheckpointProcedure = "/chainlog.v1.ReadService/GetCheckpoint"
@@ -215,7 +218,8 @@ type ReadServiceClient interface {
 	GetLeafProof(context.Context, *connect.Request[api.GetLeafProofRequest]) (*connect.Response[api.GetLeafProofResponse], error)
 	// Read returns one page of consecutive records.
 	Read(context.Context, *connect.Request[api.ReadRequest]) (*connect.Response[api.ReadResponse], error)
-	// GetRecords returns single records, each proved into one head.
+	// GetRecords returns single records, each proved into one head. With read-own, each must be one
+	// that FindOwnPositions lists, or create the grant of such a record or one of its issuers.
 	GetRecords(context.Context, *connect.Request[api.GetRecordsRequest]) (*connect.Response[api.GetRecordsResponse], error)
 	// FindRecords returns the accepted records of a key or a kind, each proved into one head.
 	// It cannot show that the replica omitted none: see FindPositions.
@@ -223,6 +227,9 @@ type ReadServiceClient interface {
 	// FindPositions returns the replica's signed list of the accepted entries of a key
 	// or a kind. A list that a majority of the replicas sign is complete.
 	FindPositions(context.Context, *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error)
+	// FindOwnPositions lists the accepted entries that were signed under the caller's live grants with read-own,
+	// their renewals and the descendants of those. A list that a majority of the replicas return is complete.
+	FindOwnPositions(context.Context, *connect.Request[api.FindOwnPositionsRequest]) (*connect.Response[api.FindOwnPositionsResponse], error)
 	// GetCheckpoint returns a checkpoint entry and the verifier state that it hashes.
 	GetCheckpoint(context.Context, *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error)
 	// CheckReadPermission fails unless public_key may read the shard now. Relays,
@@ -289,6 +296,12 @@ func NewReadServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(readServiceMethods.ByName("FindPositions")),
 			connect.WithClientOptions(opts...),
 		),
+		findOwnPositions: connect.NewClient[api.FindOwnPositionsRequest, api.FindOwnPositionsResponse](
+			httpClient,
+			baseURL+ReadServiceFindOwnPositionsProcedure,
+			connect.WithSchema(readServiceMethods.ByName("FindOwnPositions")),
+			connect.WithClientOptions(opts...),
+		),
 		getCheckpoint: connect.NewClient[api.GetCheckpointRequest, api.GetCheckpointResponse](
 			httpClient,
 			baseURL+ReadServiceGetCheckpointProcedure,
@@ -314,6 +327,7 @@ type readServiceClient struct {
 	getRecords          *connect.Client[api.GetRecordsRequest, api.GetRecordsResponse]
 	findRecords         *connect.Client[api.FindRecordsRequest, api.FindRecordsResponse]
 	findPositions       *connect.Client[api.FindPositionsRequest, api.FindPositionsResponse]
+	findOwnPositions    *connect.Client[api.FindOwnPositionsRequest, api.FindOwnPositionsResponse]
 	getCheckpoint       *connect.Client[api.GetCheckpointRequest, api.GetCheckpointResponse]
 	checkReadPermission *connect.Client[api.CheckReadPermissionRequest, api.CheckReadPermissionResponse]
 }
@@ -358,6 +372,11 @@ func (c *readServiceClient) FindPositions(ctx context.Context, req *connect.Requ
 	return c.findPositions.CallUnary(ctx, req)
 }
 
+// FindOwnPositions calls chainlog.v1.ReadService.FindOwnPositions.
+func (c *readServiceClient) FindOwnPositions(ctx context.Context, req *connect.Request[api.FindOwnPositionsRequest]) (*connect.Response[api.FindOwnPositionsResponse], error) {
+	return c.findOwnPositions.CallUnary(ctx, req)
+}
+
 // GetCheckpoint calls chainlog.v1.ReadService.GetCheckpoint.
 func (c *readServiceClient) GetCheckpoint(ctx context.Context, req *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error) {
 	return c.getCheckpoint.CallUnary(ctx, req)
@@ -381,7 +400,8 @@ type ReadServiceHandler interface {
 	GetLeafProof(context.Context, *connect.Request[api.GetLeafProofRequest]) (*connect.Response[api.GetLeafProofResponse], error)
 	// Read returns one page of consecutive records.
 	Read(context.Context, *connect.Request[api.ReadRequest]) (*connect.Response[api.ReadResponse], error)
-	// GetRecords returns single records, each proved into one head.
+	// GetRecords returns single records, each proved into one head. With read-own, each must be one
+	// that FindOwnPositions lists, or create the grant of such a record or one of its issuers.
 	GetRecords(context.Context, *connect.Request[api.GetRecordsRequest]) (*connect.Response[api.GetRecordsResponse], error)
 	// FindRecords returns the accepted records of a key or a kind, each proved into one head.
 	// It cannot show that the replica omitted none: see FindPositions.
@@ -389,6 +409,9 @@ type ReadServiceHandler interface {
 	// FindPositions returns the replica's signed list of the accepted entries of a key
 	// or a kind. A list that a majority of the replicas sign is complete.
 	FindPositions(context.Context, *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error)
+	// FindOwnPositions lists the accepted entries that were signed under the caller's live grants with read-own,
+	// their renewals and the descendants of those. A list that a majority of the replicas return is complete.
+	FindOwnPositions(context.Context, *connect.Request[api.FindOwnPositionsRequest]) (*connect.Response[api.FindOwnPositionsResponse], error)
 	// GetCheckpoint returns a checkpoint entry and the verifier state that it hashes.
 	GetCheckpoint(context.Context, *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error)
 	// CheckReadPermission fails unless public_key may read the shard now. Relays,
@@ -451,6 +474,12 @@ func NewReadServiceHandler(svc ReadServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(readServiceMethods.ByName("FindPositions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	readServiceFindOwnPositionsHandler := connect.NewUnaryHandler(
+		ReadServiceFindOwnPositionsProcedure,
+		svc.FindOwnPositions,
+		connect.WithSchema(readServiceMethods.ByName("FindOwnPositions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	readServiceGetCheckpointHandler := connect.NewUnaryHandler(
 		ReadServiceGetCheckpointProcedure,
 		svc.GetCheckpoint,
@@ -481,6 +510,8 @@ func NewReadServiceHandler(svc ReadServiceHandler, opts ...connect.HandlerOption
 			readServiceFindRecordsHandler.ServeHTTP(w, r)
 		case ReadServiceFindPositionsProcedure:
 			readServiceFindPositionsHandler.ServeHTTP(w, r)
+		case ReadServiceFindOwnPositionsProcedure:
+			readServiceFindOwnPositionsHandler.ServeHTTP(w, r)
 		case ReadServiceGetCheckpointProcedure:
 			readServiceGetCheckpointHandler.ServeHTTP(w, r)
 		case ReadServiceCheckReadPermissionProcedure:
@@ -524,6 +555,10 @@ func (UnimplementedReadServiceHandler) FindRecords(context.Context, *connect.Req
 
 func (UnimplementedReadServiceHandler) FindPositions(context.Context, *connect.Request[api.FindPositionsRequest]) (*connect.Response[api.FindPositionsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ReadService.FindPositions is not implemented"))
+}
+
+func (UnimplementedReadServiceHandler) FindOwnPositions(context.Context, *connect.Request[api.FindOwnPositionsRequest]) (*connect.Response[api.FindOwnPositionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ReadService.FindOwnPositions is not implemented"))
 }
 
 func (UnimplementedReadServiceHandler) GetCheckpoint(context.Context, *connect.Request[api.GetCheckpointRequest]) (*connect.Response[api.GetCheckpointResponse], error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/server/readservice"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
+	"github.com/ridgeway-exchange/chainlog/internal/writerstate"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
@@ -111,6 +112,13 @@ func (r *Replica) Authorize(peer transport.Peer, permission entry.Permissions) e
 		return entry.Errorf(entry.CodePermissionDenied, "key %s lacks permission %s", peer.PublicKey, permission)
 	}
 	return nil
+}
+
+// ListReadOwnGrants is that of a replica with events.
+func (r *Replica) ListReadOwnGrants(key entry.PublicKey) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return writerstate.ListReadOwnGrants(r.verifier, key, 0)
 }
 
 // ConfirmPosition implements readservice.Replica.
