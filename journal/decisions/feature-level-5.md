@@ -24,7 +24,7 @@ so a running country would have admitted them while older replicas decoded them 
 | | 20 | `retire` |
 | | 21 | `retention_cutoff` |
 | Permission | 64 | `hold` (implemented) |
-| | 128 | `read-own` |
+| | 128 | `read-own` ([implemented](read-own.md)) |
 | | 256 | `legal-hold` |
 | | 512 | No permission: a party follows |
 | Change of a genesis | 18 | The shard starts with the hold rule (implemented) |
@@ -51,7 +51,7 @@ The bits without 512 are never 0. A grant that uses nothing new keeps its bytes,
 | Permission | Who has it at first | Within |
 |---|---|---|
 | `hold` | Nobody, until the hold rule starts | A subset, as always |
-| `read-own` | Implied by `read`; never encoded for that | `read` includes it. Every check of a permission must add the implied one, suspensions too. |
+| `read-own` | Implied by `read`; never encoded for that | `read` includes it, in `Permissions.Contains`. |
 | `legal-hold` | Grant 0, always. Its permissions are not encoded, so no hash changes. A new country's creator names it. | A subset |
 
 `hold` needs an entry because it takes something from existing grants. The other two only add, so an ordinary grant from the root keys suffices.

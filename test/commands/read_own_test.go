@@ -106,6 +106,20 @@ func (c *brokerCluster) requireRefusal(name string, arguments ...string) {
 	}
 }
 
+// runGuideExamples runs the examples of a guide in a new cluster of one node, and returns what they printed.
+func runGuideExamples(t *testing.T, name string) string {
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	setup := fmt.Sprintf("```sh\nexport CHAINLOG_CONFIG=%q\n```", cluster.ConfigPath)
+	return startDocumentShell(t, t.TempDir()).runExamples(setup + readProjectFile(t, "docs/guides/"+name+".md"))
+}
+
+func TestBrokerGuideShowsOnlyTheDeclaration(t *testing.T) {
+	t.Parallel()
+	if output := runGuideExamples(t, "brokers"); strings.Count(output, `{"value":1200}`) != 2 || strings.Contains(output, "undervalued") {
+		t.Errorf("the example printed:\n%s", output)
+	}
+}
+
 func TestOwnEntriesSurviveChangesOfAuthority(t *testing.T) {
 	c := startBrokerCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
 	first := c.issueGrant("admin", "c", "c", "--expires", "8d")
