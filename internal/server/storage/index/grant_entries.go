@@ -49,10 +49,10 @@ func (s *grantSearch) keepLowest() {
 
 func (s *grantSearch) addChunks(chunks postingChunks) {
 	for _, chunk := range chunks {
-		if chunk[len(chunk)-1].Position < s.from {
+		if chunk.postings[len(chunk.postings)-1].Position < s.from {
 			continue
 		}
-		for _, posting := range chunk {
+		for _, posting := range chunk.postings {
 			if len(s.positions) == s.limit || posting.Position > s.to {
 				return
 			}
