@@ -51,6 +51,8 @@ type delivery struct {
 	*occurrence
 	key, eventType          string
 	isDeclaration, isErased bool
+	// isLinked reports an erasure with links, and hasLink that the event needed one. Such an event keeps its effect.
+	isLinked, hasLink bool
 	// isExpired reports that the row with this event has left memory.
 	isExpired bool
 	// isPastRetention reports that a checkpoint found the row past its retention while this was its last event.
@@ -239,8 +241,8 @@ func (m *model) getShipment(key string) *Shipment {
 	shipment := &Shipment{Key: key, Shard: viewtest.Shard, Rows: []RowAddress{{Shard: viewtest.Shard, Key: key}}, Container: cmp.Or(m.parents[[2]string{key, relationClasses[0]}], m.parents[[2]string{key, relationClasses[1]}])}
 	hasEventInMemory := false
 	for _, d := range m.deliveries {
-		hasEventInMemory = hasEventInMemory || d.key == key && !d.isExpired && !d.isErased
-		if d.key == key && !d.isErased {
+		hasEventInMemory = hasEventInMemory || d.key == key && !d.isExpired && !d.isErased && (!d.isLinked || d.hasLink)
+		if d.key == key && !d.isErased && !d.isLinked {
 			shipment.EventCount++
 			shipment.LastPosition, shipment.LastTime, shipment.LastType = d.position, d.logTime, d.eventType
 		}

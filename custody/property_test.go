@@ -51,6 +51,8 @@ type custodyMachine struct {
 	// earlierShipments are the expected answers at earlierPosition, or nil after an erasure or expiry.
 	earlierShipments []*Shipment
 	earlierPosition  uint64
+	// labeledTimes has the event times of the links with labels. No further event has one of those, since the model has no uncertain matches.
+	labeledTimes []time.Time
 }
 
 func newCustodyMachine(t *rapid.T, definition view.Definition, hasRelations, hasExpiry bool) *custodyMachine {
@@ -79,6 +81,7 @@ func (m *custodyMachine) drawOccurrence(t *rapid.T) *occurrence {
 		// Few distinct times give ties, and a positive offset is after the log's time.
 		eventTime: rules.ConvertTime(logtest.StartTimestamp).Add(time.Duration(rapid.IntRange(-8, 1).Draw(t, "dayOffset")) * day),
 	}
+	o.eventTime = o.eventTime.Add(time.Duration(len(m.labeledTimes)) * time.Microsecond)
 	if m.hasRelations && rapid.IntRange(0, 2).Draw(t, "isRelation") != 0 {
 		o.eventClass, o.parent = rapid.SampledFrom(relationClasses).Draw(t, "relation"), keys[3]
 		o.action = rapid.SampledFrom([]string{"ADD", "DELETE", "OBSERVE"}).Draw(t, "action")
@@ -124,7 +127,7 @@ func mapOccurrence(o *occurrence, isDeclaration bool) []epcis.LogEvent {
 		event["bizStep"], event["destinationList"] = "receiving", []any{map[string]string{"type": "possessing_party", "destination": o.holder}}
 	}
 	if o.hasEventID {
-		event["eventID"] = fmt.Sprint("urn:event:", o.id)
+		event["eventID"] = fmt.Sprintf("urn:uuid:00000000-0000-%d000-8000-%012d", 4+o.id%2, o.id)
 	}
 	if isDeclaration {
 		event["errorDeclaration"] = map[string]any{"declarationTime": o.eventTime}
@@ -193,6 +196,9 @@ func (m *custodyMachine) deliverAgain(t *rapid.T) {
 		t.Skip("no occurrence to repeat")
 	}
 	o := rapid.SampledFrom(m.occurrences).Draw(t, "occurrence")
+	if slices.ContainsFunc(m.labeledTimes, o.eventTime.Equal) {
+		return
+	}
 	if !m.hasVariants || o.hasEventID || o.eventClass == "" {
 		m.deliverOccurrence(t, o, 70)
 		return
@@ -235,15 +241,20 @@ func (m *custodyMachine) eraseDelivery(t *rapid.T) {
 	m.earlierShipments = nil
 	if rapid.IntRange(0, 7).Draw(t, "scope") == 7 {
 		m.Log.Admin.EraseKey(erased.key)
-		m.deliveries = slices.DeleteFunc(m.deliveries, func(d *delivery) bool { return d.key == erased.key })
-		for _, d := range m.deliveries {
-			d.isParentErased = d.isParentErased || d.occurrence != nil && d.parent == erased.key
-		}
+		m.removeKey(erased.key)
 		return
 	}
 	m.Log.Admin.EraseEvent(erased.key, erased.position, erased.index)
 	erased.isErased = true
 	expireRow(m.deliveries, erased.key)
+}
+
+// removeKey applies the erasure of a whole key to the model.
+func (m *custodyMachine) removeKey(key string) {
+	m.deliveries = slices.DeleteFunc(m.deliveries, func(d *delivery) bool { return d.key == key })
+	for _, d := range m.deliveries {
+		d.isParentErased = d.isParentErased || d.occurrence != nil && d.parent == key
+	}
 }
 
 func (m *custodyMachine) appendSnapshot(t *rapid.T) {

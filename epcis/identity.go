@@ -106,6 +106,11 @@ func computeIdentity(event jsonscan.Value, eventID string, facts *Facts, parties
 	return identity
 }
 
+// ComputeIdentityWithID returns the Identity of an event that has these facts, eventID, which is not empty, and at most one possessing party.
+func (facts *Facts) ComputeIdentityWithID(eventID string) Identity {
+	return computeIdentity(jsonscan.Value{}, eventID, facts, nil)
+}
+
 // computeDigests encodes an event that has no eventID.
 func (e *canonicalEncoder) computeDigests(event jsonscan.Value, lists listHashes, hasTransactionKeys bool, holder string) (exact, loose Digest) {
 	e.buffer = binary.BigEndian.AppendUint64(e.buffer, lists.objectsHash)

@@ -92,7 +92,7 @@ func (g *looseGroup) judgeEvent(event identity) (status eventStatus) {
 func (l FactList) mayHaveLooseMatch() bool {
 	handOverCount, hasPlain, hasCanonical := 0, false, false
 	for f := range l.VisitFacts {
-		if f.GetKind() == Withdrawal || f.hasIdentityFlag(repeatFlag) {
+		if f.GetKind() == Withdrawal || f.hasIdentityFlag(repeatFlag) || f.GetKind().hasQuantity() && f.hasIdentityFlag(labelFlag) {
 			return true
 		} else if f.GetKind() == HandOver {
 			handOverCount, hasPlain = handOverCount+1, hasPlain || f.hasIdentityFlag(plainFlag)
@@ -119,9 +119,11 @@ func (l FactList) HasLooseMatch(f fact) bool {
 
 // applyLooseMatches returns the facts that count in an answer: without those that a loose match withdraws or repeats, and with the uncertain
 // ones as appendUncertainFact gives them. It keeps a fact whose group may have evicted members, which findEvictionOrder then covers.
-func applyLooseMatches(facts FactList) FactList {
+func applyLooseMatches(state *State) FactList {
+	facts := state.Facts
 	spellings := indexSpellings(facts)
 	groups, maxEvictedTimes := groupDeclarations(facts, spellings), facts.findMaxEvictedTimes()
+	labeled := newLabeledMatches(state, spellings, groups)
 	hasErasedEvent := len(slices.Collect(facts.ListFacts(erasedEvent))) != 0
 	// hasPlainDelivery has the Loose of each hand-over so far, and whether any with it was plain.
 	hasPlainDelivery := map[epcis.Digest]bool{}
@@ -132,6 +134,9 @@ func applyLooseMatches(facts FactList) FactList {
 			continue
 		}
 		status := groups[event.Loose].judgeEvent(event)
+		if status == eventValid && !event.isAmbiguousRepeat && labeled.isUncertain(f) {
+			status = eventUncertain
+		}
 		// The erased event may be the exact match, and this one the correction of its spelling. A packing
 		// stays withdrawn, since the erasure of any event could otherwise put its key under a hold.
 		if status == eventWithdrawn && kind == HandOver && hasErasedEvent && (event.hasCanonical() || groups[event.Loose].hasRespelledUnmatched) {

@@ -35,7 +35,7 @@ const (
 	firstParentEvent
 	// keyErasure has the address of the latest erasure of the whole key, and the log time of the last event before it. Only a history gives it.
 	keyErasure
-	// repeatedLink has the order and identity of a later delivery of a link's event. Only mergeFacts gives it.
+	// repeatedLink has the order and identity of a later delivery of a link's event. Only mergeFacts gives it, so a row has it only from link events.
 	repeatedLink
 	// erasedEvent has the maximum order of an erased event, which may have ended a link. A row keeps only the latest.
 	erasedEvent

@@ -32,15 +32,13 @@ func (r *HistoryReducer) AddEvent(event *Event) {
 	}
 	s.lastType, s.LastPayload.Data = bytes.Clone(s.lastType), bytes.Clone(s.LastPayload.Data)
 	if release := parseInheritedRelease(event); release != nil {
-		s.Facts = release.appendFact(s.Facts, inheritedRelease, event.Type)
+		s.Facts = release.appendFacts(s.Facts)
 	}
-	for _, claim := range parsed.claims[:parsed.claimCount] {
-		s.Facts = parsed.appendFact(s.Facts, claim.kind, claim.value)
-	}
+	s.Facts = parsed.appendFacts(s.Facts)
 }
 
 func (r *HistoryReducer) hasCompleteState() bool {
-	return r.complete.EventCount != 0 || len(r.complete.Facts) != 0
+	return r.complete.HasEvents() || len(r.complete.Facts) != 0
 }
 
 // EraseKey applies the tombstone of the whole key at position.

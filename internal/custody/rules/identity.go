@@ -9,7 +9,7 @@ import (
 
 // identity is that of the event that states a fact. It is zero if the event has no eventTime.
 //
-//	exact:16 loose:16 flags:u8 [canonical:16] [transactions:u64]
+//	exact:16 loose:16 flags:u8 [canonical:16] [compared_through:i64] [transactions:u64]
 type identity struct {
 	epcis.Identity
 	// isPlain reports a payload outside EPCIS, which every event with the same Loose repeats.
@@ -18,6 +18,10 @@ type identity struct {
 	isUncertain bool
 	// isAmbiguousRepeat marks the result of deriveRepeat.
 	isAmbiguousRepeat bool
+	// hasLabel reports a link whose Loose is no digest of its origin, and so matches only that of other links.
+	hasLabel bool
+	// comparedThrough is, with hasLabel, the linkIdentity.ComparedThrough.
+	comparedThrough int64
 }
 
 const (
@@ -32,6 +36,7 @@ const (
 	uncertainFlag  = 0x08
 	repeatFlag     = 0x10
 	canonicalFlag  = 0x20
+	labelFlag      = 0x40
 )
 
 func (i *identity) isZero() bool { return i.Exact == epcis.Digest{} }
@@ -55,10 +60,16 @@ func (i *identity) appendEncoding(buffer []byte) []byte {
 	if i.isAmbiguousRepeat {
 		flags |= repeatFlag
 	}
+	if i.hasLabel {
+		flags |= labelFlag
+	}
 	if buffer = append(append(buffer, i.Exact[:]...), i.Loose[:]...); i.hasCanonical() {
 		buffer = append(append(buffer, flags|canonicalFlag), i.Canonical[:]...)
 	} else {
 		buffer = append(buffer, flags)
+	}
+	if i.hasLabel {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(i.comparedThrough))
 	}
 	if i.Transactions == 0 {
 		return buffer
@@ -73,10 +84,13 @@ func decodeIdentity(encoded []byte) (i identity) {
 	flags := encoded[2*digestSize]
 	i.Exact, i.Loose = epcis.Digest(encoded), epcis.Digest(encoded[digestSize:])
 	i.ListDetail, i.isPlain, i.isUncertain = epcis.ListDetail(flags&listDetailMask), flags&plainFlag != 0, flags&uncertainFlag != 0
-	i.isAmbiguousRepeat = flags&repeatFlag != 0
+	i.isAmbiguousRepeat, i.hasLabel = flags&repeatFlag != 0, flags&labelFlag != 0
 	remainder := encoded[minIdentitySize:]
 	if flags&canonicalFlag != 0 && len(remainder) >= digestSize {
 		i.Canonical, remainder = epcis.Digest(remainder), remainder[digestSize:]
+	}
+	if i.hasLabel && len(remainder) >= 8 {
+		i.comparedThrough, remainder = int64(binary.BigEndian.Uint64(remainder)), remainder[8:]
 	}
 	if len(remainder) == 8 {
 		i.Transactions = binary.BigEndian.Uint64(remainder)

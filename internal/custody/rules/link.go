@@ -102,7 +102,7 @@ func (l FactList) groupRepetitions() (repetitions map[epcis.Digest][]eventOrder)
 // mayHaveDeliveryAfterErasure reports whether a repeated packing of the child may follow the erasure of the link's parent.
 // In a state merged from several rows, its position may belong to another shard.
 func (r *Resolver) mayHaveDeliveryAfterErasure(child *State, l link) bool {
-	return slices.ContainsFunc(newFactSeries(child.Facts, lastRepeatedPacking).facts, func(repetition fact) bool {
+	return child.Facts.hasEvictedKind(repeatedLink) || slices.ContainsFunc(newFactSeries(child.Facts, lastRepeatedPacking).facts, func(repetition fact) bool {
 		l.start = repetition.GetOrder()
 		_, isErased := r.checkParentHistory(child, &l)
 		return !isErased || len(child.shardFacts) > 1

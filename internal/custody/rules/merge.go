@@ -209,7 +209,7 @@ func (r *MergedRow) AddState(address RowAddress, added State) {
 		r.isAdded[address] = true
 	}
 	// No index lists an alias whose events are all erased, so only some queries would see its erasedEvent.
-	if added.EventCount == 0 && address.Key != epcis.NormalizeIdentifier(address.Key) {
+	if !added.HasEvents() && address.Key != epcis.NormalizeIdentifier(address.Key) {
 		added.Facts = added.Facts.omitKind(erasedEvent)
 	}
 	r.shardFacts = append(r.shardFacts, shardFacts{address.Shard, added.Facts, added.LastPosition})
@@ -227,6 +227,7 @@ func (r *MergedRow) AddState(address RowAddress, added State) {
 		r.State, added = added, r.State
 		r.Addresses[0], r.Addresses[len(r.Addresses)-1] = address, r.Addresses[0]
 	}
+	r.LastLinkPosition = max(r.LastLinkPosition, added.LastLinkPosition)
 	r.EventCount, r.unmergedFacts, r.needsMerge = r.EventCount+added.EventCount, append(r.unmergedFacts, added.Facts...), true
 }
 
@@ -285,7 +286,7 @@ func mergeFacts(a, b FactList) (merged FactList) {
 // GetShipment returns the custody of a loaded key, or nil if it has neither an event in memory nor a hold.
 func (m *Merger) GetShipment(key string) *Shipment {
 	row := m.findRow(key)
-	isLive := row.isInMemory && row.EventCount != 0
+	isLive := row.isInMemory && row.HasEvents()
 	if m.unresolvedHolds = nil; !isLive && len(row.openHolds) == 0 && (!m.FollowsQuantities || len(row.Addresses) == 0) {
 		return nil
 	}

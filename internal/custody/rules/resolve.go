@@ -43,7 +43,7 @@ func (r *Resolver) getEffectiveState(stored *State) *State {
 		return stored
 	}
 	effective := new(*stored)
-	effective.Facts = applyLooseMatches(stored.Facts)
+	effective.Facts = applyLooseMatches(stored)
 	return r.cacheState(stored, effective)
 }
 

@@ -25,6 +25,8 @@ type State struct {
 	// Unlike a bounded list, it never gains a member by the erasure of another.
 	declaredBits             uint64
 	EventCount, LastPosition uint64
+	// LastLinkPosition is that of the last link event that counts, or 0.
+	LastLinkPosition uint64
 	// lastTime is in Unix microseconds.
 	lastTime    int64
 	lastType    []byte
@@ -41,10 +43,13 @@ type shardFacts struct {
 	lastPosition uint64
 }
 
+// HasEvents reports an event that is not erased, or the link of one that is. Only such a row is listed and has a holder.
+func (s *State) HasEvents() bool { return s.EventCount != 0 || s.LastLinkPosition != 0 }
+
 // AppendHeader appends the encoding of all fields but facts, which fill the rest of a state.
 func (s *State) AppendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBytes(append(buffer, byte(s.phase)), s.Holds), s.MayBeParent)
-	for _, value := range [...]uint64{s.finalTime, s.declaredBits, s.EventCount, s.LastPosition} {
+	for _, value := range [...]uint64{s.finalTime, s.declaredBits, s.EventCount, s.LastPosition, s.LastLinkPosition} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	// A varint of these times would also take 8 bytes, and be slower.
@@ -95,6 +100,7 @@ func (s *State) decodeLeadingFields(encoded []byte) (offset int, _ error) {
 	input := codec.NewReader(encoded)
 	s.phase, s.Holds, s.MayBeParent = phase(input.ReadUvarint()), input.ReadBytes(), input.ReadBool()
 	s.finalTime, s.declaredBits, s.EventCount, s.LastPosition = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+	s.LastLinkPosition = input.ReadUvarint()
 	s.presentTime, s.lastTime = uint64(input.ReadInt64()), input.ReadInt64()
 	s.lastType = input.ReadBytes()
 	return input.GetOffset(), input.GetError()

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +24,8 @@ type statement struct {
 	isParent bool
 	// isDeclaration reports an error declaration, also of an event without claims.
 	isDeclaration bool
+	// isCountingLink reports a link event that counts. Its order is that of its origin.
+	isCountingLink bool
 	// An event can both hand over and change a relation.
 	claims     [2]claim
 	claimCount int
@@ -36,12 +37,24 @@ type claim struct {
 	value string
 }
 
-func (s *statement) addClaim(kind factKind, value string) {
+func truncateClaim(value string) string {
 	if len(value) > entry.MaxKeyBytes {
-		value = strings.ToValidUTF8(value[:entry.MaxKeyBytes], "")
+		return strings.ToValidUTF8(value[:entry.MaxKeyBytes], "")
 	}
-	s.claims[s.claimCount] = claim{kind, value}
+	return value
+}
+
+func (s *statement) addClaim(kind factKind, value string) {
+	s.claims[s.claimCount] = claim{kind, truncateClaim(value)}
 	s.claimCount++
+}
+
+// appendFacts appends the fact of each claim.
+func (s *statement) appendFacts(buffer []byte) []byte {
+	for _, claim := range s.claims[:s.claimCount] {
+		buffer = s.appendFact(buffer, claim.kind, claim.value)
+	}
+	return buffer
 }
 
 func (s *statement) isWithdrawal() bool { return s.claims[0].kind == Withdrawal }
@@ -62,10 +75,14 @@ func parseStatement(event *Event) (s statement) {
 	s = newStatement(event)
 	if event.IsErased {
 		s.isParent = true
-		if _, change := ParseHoldType(event.Type); change == 0 {
+		hasLink := event.FindErasure != nil && event.FindErasure(event.Position, event.Index).HasLinks
+		if _, change := ParseHoldType(event.Type); change == 0 && !hasLink {
 			s.addClaim(erasedEvent, "")
 		}
 		return s
+	}
+	if event.Type == entry.LinkType {
+		return parseLinkStatement(event)
 	}
 	if event.Type == spelling.AliasType && spelling.IsAliasKey(string(event.Key)) {
 		if len(event.Payload) <= entry.MaxKeyBytes {
@@ -98,7 +115,7 @@ func parseStatement(event *Event) (s statement) {
 		}
 	} else if holder != "" && facts.HasTime {
 		s.setEventTime(facts.Time)
-		s.identity.Loose = epcis.Digest{}.Extend(strconv.FormatInt(facts.Time.UnixNano(), 10), holder)
+		s.identity.Loose = computePlainDigest(facts.Time, holder)
 		// Only a payload with a type can be a declaration, so only its other members matter.
 		if s.identity.Exact, s.identity.isPlain = s.identity.Loose, isEPCIS; isEPCIS {
 			s.identity.Exact = facts.Identity.Exact.Extend(holder)
