@@ -198,7 +198,8 @@ func (r *rowRebuild) reduceHistory(ctx context.Context, history viewsource.Histo
 		return false, r.newMismatchError()
 	}
 	isComplete = !slices.ContainsFunc(found, func(matched matchedTombstone) bool {
-		return !isStateFinal(matched.header, matched.matches, r.isOmitted)
+		// A tombstone without links can precede one with links, whose links then do not count.
+		return r.erased.HasLinks() || !isStateFinal(matched.header, matched.matches, r.isOmitted)
 	})
 	for _, matched := range found {
 		r.erased.addTombstone(matched.position, matched.header, matched.matches)
