@@ -114,64 +114,4 @@ For views it has two more meanings. A bounded target with links removes no hold 
 
 ## Links
 
-A link is an **event** of type `chainlog.link`, under the key of its original, with a fresh salt. It is no entry kind, because a holder or parent must stay erasable, and only events are.
-A whole-key target then covers it, the key's history has it, and no index changes. Its payload is one JSON object, so that every reader can print it:
-
-```
-{ "original": [POSITION, INDEX],
-  "origin": [POSITION, INDEX],           only if the original is itself a link: that link's origin, or else its original
-  "log_time": MICROSECONDS,              of the origin
-  "event_time": MICROSECONDS,            as stated, before the limit by log_time; absent if the payload had none
-  "party": TEXT,                         of the origin's grant; absent if it had none
-  "event_id": TEXT,                      see below
-  "first_match": [POSITION, INDEX],      the key's first event with the same exact identity; absent if that is the origin
-  "is_declaration": true,                the claims are those of the event that it withdraws
-  "is_parent": true,                     the event names the key as a parent
-  "hand_over": { "to": TEXT },           empty if the holder was unknown
-  "packing": { "relation": "aggregation" | "association", "action": "add" | "observe" | "delete" | "empty",
-               "parent": KEY, "quantity": DECIMAL_TEXT, "uom": TEXT, "is_class": true } }
-```
-
-No member has a name that the custody rules read in other payloads. An unknown member, or a payload that does not parse, makes the link count as an erased event without one.
-
-**It counts** if all of these hold. The first such link of an original decides.
-
-1. Its grant has `erase`. That never changes, so the grant's record gives it.
-2. It is after its original, and before the first tombstone that covers the original, and that tombstone has its links.
-3. No key target without links covers its origin.
-
-Its facts then have the **origin's** order: event time, log time and address. It is no event for `event_count`, the last event or a row's retention.
-An erased link is like any erased event: it stated nothing if its tombstone has links, and makes the holder unknown otherwise.
-
-A replay meets a stub before the tombstone that says what the stub means. So the reducer keeps "erased" and the link as pending facts, and **the view hands it each tombstone with links**, which settles them.
-A flag in the stub would avoid that, but it changes the stub's frozen encoding and every compaction. An empty link for each erased event would double what retention writes.
-
-The eraser needs `append`. Admission now refuses `erase` with type prefixes, and must allow exactly `chainlog.link`, so that a retention key can write nothing else.
-
-### Why it confirms no guess of the erased payload
-
-Every member is a value that survives on purpose, or an address. None is computed from any other member of the payload, and the original's salt is not copied, so its commitment stays closed.
-That excludes the identity digests, which hash the whole event without a salt, and `urn:chainlog:objectsHash`. An `eventID` can be such a hash too: the CBV defines `ni:///sha-256;...` over the event's content.
-So a link carries an ID only if it is a UUID of version 1, 4, 6 or 7, and otherwise matches loosely. `first_match` shows only that two events were equal, and the planner erases both or neither.
-
-A link does keep the holder, the parent and the time. If those are the personal data, the tombstone has no links, and also targets the links of earlier erasures.
-
-### Counterexamples
-
-| Simpler design | What goes wrong | Answer |
-|---|---|---|
-| Append a plain copy, then erase the original | A packing and its unpacking have one event time. The copy's later position reverses them, and the item gets a hold (seen on real processes). | The origin's address orders it. |
-| A link counts at once | The eraser stops before its tombstone. A lot's quantity then counts twice. | Rule 2 |
-| Any writer's link counts | A scanner backdates a hand-over, or unpacks a held item in the past. An old event may have the type. | Rules 1 and 2 |
-| A link counts under any tombstone | One eraser keeps the holder, while another erases it as personal data. | Only the first tombstone decides. An eraser that finds another one first erases its own links. |
-| A link outlives the erasure of its key | A bounded target ends at P, and a concurrent link is after P. The erased packing returns. | Rule 3. The key's eraser then reads from P to its tombstone, and erases such links. |
-| No flag: an event without a link stated nothing | Stored tombstones would change their meaning, and erasing a personal holder would show the previous holder as the present one. | The flag |
-| No flag: an event without a link is unknown | Erasing an inspection that names a driver makes the contents' holders unknown, as today. | The flag |
-| The link has no party | It is under the eraser's unbound grant, so a competitor's claim becomes a hand-over. | `party`. An audit can compare it with the stub's grant. |
-| The link has the identity's digest | It confirms a guess of the driver's name. | `event_id` and `first_match` |
-| Only loose matching | A wrong event, its declaration and its correction match each other loosely. Erasing them makes the holder unknown. | `first_match` keeps exact matches among stored events. |
-| A link names only its original | Retention's bounded target covers an earlier link that is still in force. Its replacement would take that link's later order. | `origin` |
-| A link is an ordinary event for retention | It revives an expired row, or ends "departed". | It is ignored there. |
-
-**Left open.** A later delivery or declaration of an erased event without a usable `eventID` matches only loosely, so an answer that depends on which event it meant is unknown.
-A link moves its key's last position, so it fails one conditional append.
+[Their decision](links.md) has the design, and what changed when it was built.
