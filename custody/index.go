@@ -40,8 +40,8 @@ func (i *index) OnChange(change view.Change) {
 	// reduceEvent wrote the states, so they decode.
 	oldState, _ := rules.DecodeState(change.OldState)
 	newState, _ := rules.DecodeState(change.NewState)
-	// A row whose events are all erased has no key.
-	hadKey, hasKey := oldState.EventCount != 0, newState.EventCount != 0
+	// A row without events has no key, or only that of a link that does not count.
+	hadKey, hasKey := oldState.HasEvents(), newState.HasEvents()
 	if !hadKey && len(oldState.Holds) != 0 {
 		i.keylessHoldCount.Add(-1)
 	}
@@ -49,7 +49,7 @@ func (i *index) OnChange(change view.Change) {
 		i.keylessHoldCount.Add(1)
 	}
 	if hadKey != hasKey {
-		i.updateKey(change, hasKey, newState.LastPosition)
+		i.updateKey(change, hasKey, max(newState.LastPosition, newState.LastLinkPosition))
 	}
 	if i.keepsFullRows.Load() && len(newState.Facts) > len(oldState.Facts) && !change.IsPending && isFullRow(&newState, i.fullRowFactCount) {
 		i.addRow(change.KeyHash, change.NewState)

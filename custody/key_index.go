@@ -280,7 +280,7 @@ func (u *indexUpdate) computeFingerprint(reader *view.Reader, key string) (finge
 		hasAliases := len(getIndex(reader, shard).listAliasesOf(key)) != 0
 		hasRow, hasEvicted = hasRow || len(row.Key) != 0 || hasAliases, hasEvicted || decoded.Facts.GetEvictedKinds() != 0
 		isUnknown = isUnknown || isPending || hasAliases || row.Position != u.changes.Version.GetPosition(shard)
-		fingerprint = maphash.Comparable(fingerprintSeed, rowSummary{fingerprint, maphash.Bytes(fingerprintSeed, decoded.Facts), row.FirstPosition, len(row.Key) != 0, len(decoded.Holds) != 0})
+		fingerprint = maphash.Comparable(fingerprintSeed, rowSummary{fingerprint, maphash.Bytes(fingerprintSeed, decoded.Facts), row.FirstPosition, decoded.HasEvents(), len(decoded.Holds) != 0})
 	}
 	if isUnknown {
 		fingerprint = 0

@@ -148,7 +148,7 @@ func (s *rowSet) searchExpiredRows(ctx context.Context, v *view.View) error {
 func (s *rowSet) replaceState(spelling string, encoded []byte) {
 	row := s.rows[spelling]
 	decoded, _ := rules.DecodeState(encoded)
-	if row.State = encoded; decoded.LastPosition < row.FirstPosition {
+	if row.State = encoded; max(decoded.LastPosition, decoded.LastLinkPosition) < row.FirstPosition {
 		row.Key = nil
 	}
 	if !s.options.HasAllFacts && decoded.IsOnlyKeyErasure() {
@@ -214,6 +214,11 @@ func (s *rowSet) completeRow(spelling string) {
 	row := s.rows[spelling]
 	// Merger.AddRows reports a state that does not decode.
 	decoded, _ := rules.DecodeState(row.State)
+	if len(row.Key) != 0 && !decoded.HasEvents() {
+		// A link gives a row its key, and must not revive a shipment that has expired.
+		row.Key = nil
+		s.rows[spelling] = row
+	}
 	isLater, lacksFacts := decoded.LastPosition > s.position, s.options.HasAllFacts && !decoded.Facts.HasAllFacts()
 	if !isLater && !lacksFacts && !s.hasRemovedKeys {
 		return

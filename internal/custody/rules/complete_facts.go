@@ -25,7 +25,7 @@ func (l FactList) HasKindWith(minCount int) bool {
 
 // IsOnlyKeyErasure reports whether the state has no event since the erasure of its whole key.
 func (s *State) IsOnlyKeyErasure() bool {
-	return s.EventCount == 0 && !s.MayBeParent && len(s.Holds) == 0 && len(s.Facts.omitKind(keyErasure)) == 0
+	return !s.HasEvents() && !s.MayBeParent && len(s.Holds) == 0 && len(s.Facts.omitKind(keyErasure)) == 0
 }
 
 // ContinueState returns the HistoryReducer with KeepsAllFacts that follows the events of a row with HasAllFacts. It keeps the slices of row.

@@ -14,7 +14,7 @@ type Placement struct {
 // FindPlacement is GetShipment of a normalized key without the inherited holds, and needs no history for those. The result is zero without a row in memory.
 func (m *Merger) FindPlacement(key string) (placement Placement) {
 	row := m.Shipments[key]
-	if row == nil || !row.isInMemory || row.EventCount == 0 {
+	if row == nil || !row.isInMemory || !row.HasEvents() {
 		return placement
 	}
 	r := &m.resolver

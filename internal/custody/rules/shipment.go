@@ -44,7 +44,7 @@ type StoredRow struct {
 	Key string
 	// State is encoded by this Version, and covers the key's expired rows too. It is empty for a key that only has children.
 	State []byte
-	// IsExpired reports that the key has no row in memory, or one whose events are all erased.
+	// IsExpired reports that the key has no row in memory, or one without State.HasEvents.
 	IsExpired bool
 	// ChildKeys are or were linked to this key.
 	ChildKeys [][]byte
