@@ -35,12 +35,13 @@ const maxWait = time.Minute
 type handler struct {
 	client *client.Client
 	view   *view.View
+	ports  *portReader
 }
 
 // NewHandler returns the API of v, a view of custody.NewDefinition that was opened with logClient.
 func NewHandler(logClient *client.Client, v *view.View) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewViewServiceHandler(handler{logClient, v}, transport.HandlerOptions))
+	mux.Handle(apiconnect.NewViewServiceHandler(handler{logClient, v, newPortReader(v)}, transport.HandlerOptions))
 	return mux
 }
 
@@ -52,19 +53,20 @@ func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQue
 // serveCoveredQuery is serveQuery for an answer that also covers the shard's predecessor. key is that of custody.AssignMinPosition.
 func serveCoveredQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, key string, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
 	return serveAtPosition(ctx, h, query, func(ctx context.Context, shard entry.ShardName) (uint64, error) {
-		return h.findPortPosition(ctx, shard, key, query.GetMinPosition())
+		return h.findPortPosition(ctx, shard, key, query)
 	}, read)
 }
 
-// findPortPosition returns the part of minPosition that shard must reach. Only a caller that may read shard causes a request to the replicas.
-func (h handler) findPortPosition(ctx context.Context, shard entry.ShardName, key string, minPosition uint64) (uint64, error) {
+// findPortPosition returns the part of the minimum position of query that shard must reach. Only a caller that may read shard causes a request to the replicas.
+func (h handler) findPortPosition(ctx context.Context, shard entry.ShardName, key string, query *api.ViewQuery) (uint64, error) {
+	minPosition := query.GetMinPosition()
 	// The wait for minPosition, or the check after it, reports these failures.
 	row, err := h.view.Get(ctx, shard, nil, 0)
 	if mayLowerPosition := err == nil && row.Position < minPosition && h.authorizePeer(ctx, shard, transport.GetPeer(ctx)) == nil; !mayLowerPosition {
 		return minPosition, nil
 	}
 	shards, err := custody.ListCoveredShards(ctx, h.view, shard)
-	if err != nil || len(shards) == 1 {
+	if err != nil || len(shards) == 1 || h.checkCurrent(query, shard, minPosition) == nil && h.ports.waitForPortReceipt(ctx, shard, shards[1], key, minPosition) {
 		return minPosition, err
 	}
 	queries := []custody.Query{{Shard: shard, MinPosition: minPosition}, {Shard: shards[1], MinPosition: minPosition}}
@@ -172,7 +174,7 @@ func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.G
 		var shipment *custody.Shipment
 		response := &api.GetShipmentResponse{}
 		err := h.readCoveredShards(ctx, shard, func() (err error) {
-			shipment, response.Position, err = custody.GetShipment(ctx, h.view, shard, request.Msg.Key, request.Msg.Query.MinPosition)
+			shipment, response.Position, err = h.ports.getShipment(ctx, shard, request.Msg.Key, request.Msg.Query.MinPosition)
 			return err
 		})
 		if shipment != nil {
