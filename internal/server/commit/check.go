@@ -13,11 +13,7 @@ import (
 // checkAttempts finishes the attempts whose entries must not reach the log, and returns the others.
 // That includes an entry that is saved already, whose content may have been erased since.
 func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
-	data := make([][]byte, len(attempts))
-	for i, pending := range attempts {
-		data[i] = pending.data
-	}
-	prepared := verifier.Prepare(q.shardID, data)
+	prepared := q.prepareAttempts(attempts)
 	var failed []*attempt
 	valid, timestamp, featureLevel := attempts[:0], q.shard.GetLatestTime(), q.shard.GetFeatureLevel()
 	q.shard.UseVerifier(func(state *verifier.Verifier) {
@@ -51,6 +47,15 @@ func (q *Queue) checkAttempts(attempts []*attempt) []*attempt {
 	})
 	finishAttempts(failed)
 	return valid
+}
+
+// prepareAttempts decodes the entries of attempts, and checks their signatures.
+func (q *Queue) prepareAttempts(attempts []*attempt) []verifier.Prepared {
+	data := make([][]byte, len(attempts))
+	for i, pending := range attempts {
+		data[i] = pending.data
+	}
+	return verifier.Prepare(q.shardID, data)
 }
 
 // checkAuthority judges prepared by state and by the revocations of other shards, at timestamp or else at the log's time.

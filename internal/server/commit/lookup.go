@@ -113,14 +113,34 @@ func (s *lookupStage) runBatches() {
 			}
 		}
 		s.lookUpAppends(appends, false)
-		s.endLookups(slices.DeleteFunc(batch, func(pending *attempt) bool {
-			needsFetch := pending.condition.lookupErr == nil && !pending.condition.isComplete()
-			if needsFetch {
-				go s.completeLookup(pending)
+		var ended, incomplete []*attempt
+		for _, pending := range batch {
+			if pending.condition.lookupErr != nil || pending.condition.isComplete() {
+				ended = append(ended, pending)
+			} else {
+				incomplete = append(incomplete, pending)
 			}
-			return needsFetch
-		}))
+		}
+		if s.endLookups(ended); len(incomplete) > 0 {
+			s.checkSigners(incomplete)
+		}
+		for _, pending := range incomplete {
+			go s.completeLookup(pending)
+		}
 	}
+}
+
+// checkSigners sets the lookupErr of each of attempts that its grant does not allow. The checks
+// of the queue then give the exact refusal, unless the state has changed meanwhile.
+func (s *lookupStage) checkSigners(attempts []*attempt) {
+	prepared, timestamp := s.queue.prepareAttempts(attempts), s.queue.shard.GetLatestTime()
+	s.queue.shard.UseVerifier(func(state *verifier.Verifier) {
+		for i, pending := range attempts {
+			if prepared[i].CheckSubmission() != nil || s.queue.checkAuthority(state, &prepared[i], timestamp) != nil {
+				pending.condition.lookupErr = s.queue.newAuthorityChangedError()
+			}
+		}
+	})
 }
 
 // isComplete reports whether the lookup has found every position that the condition needs.
@@ -153,14 +173,7 @@ func (s *lookupStage) deriveKeys(pending *attempt) (isValid bool) {
 func (s *lookupStage) completeLookup(pending *attempt) {
 	single, condition, shard := []*attempt{pending}, pending.condition, s.queue.shard
 	defer s.endLookups(single)
-	prepared, timestamp := &verifier.Prepare(s.queue.shardID, [][]byte{pending.data})[0], shard.GetLatestTime()
-	refusal := prepared.CheckSubmission()
-	if refusal == nil {
-		shard.UseVerifier(func(state *verifier.Verifier) { refusal = s.queue.checkAuthority(state, prepared, timestamp) })
-	}
-	if refusal != nil {
-		// The checks repeat that refusal, unless the state changes meanwhile.
-		condition.lookupErr = s.queue.newAuthorityChangedError()
+	if condition.lookupErr != nil {
 		return
 	}
 	if !condition.IsErasure {

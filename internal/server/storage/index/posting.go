@@ -116,11 +116,20 @@ var errMalformedPage = fmt.Errorf("%w: a page of postings does not decode", errC
 
 // decodePage appends the postings of page to postings.
 func decodePage(postings []Posting, page []byte) ([]Posting, error) {
+	err := visitPage(page, func(posting Posting) bool {
+		postings = append(postings, posting)
+		return true
+	})
+	return postings, err
+}
+
+// visitPage calls visit with the postings of page in order, until visit returns false.
+func visitPage(page []byte, visit func(Posting) bool) error {
 	var posting Posting
 	for len(page) > 0 {
 		prefix, length := binary.Varint(page)
 		if length <= 0 {
-			return nil, errMalformedPage
+			return errMalformedPage
 		}
 		page = page[length:]
 		posting.Position += uint64(prefix >> 2)
@@ -131,18 +140,20 @@ func decodePage(postings []Posting, page []byte) ([]Posting, error) {
 			highDelta, highLength := binary.Uvarint(page)
 			low, lowLength := binary.Uvarint(page[max(highLength, 0):])
 			if highLength <= 0 || lowLength <= 0 {
-				return nil, errMalformedPage
+				return errMalformedPage
 			}
 			posting.Term = Term{posting.High + highDelta, low}
 			page = page[highLength+lowLength:]
 		case tagRandomTerm:
 			if len(page) < 16 {
-				return nil, errMalformedPage
+				return errMalformedPage
 			}
 			posting.Term = Term{binary.BigEndian.Uint64(page), binary.BigEndian.Uint64(page[8:])}
 			page = page[16:]
 		}
-		postings = append(postings, posting)
+		if !visit(posting) {
+			break
+		}
 	}
-	return postings, nil
+	return nil
 }

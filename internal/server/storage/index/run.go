@@ -147,26 +147,33 @@ func (c *cursor) findPage(target Posting) ([]byte, error) {
 	return value, nil
 }
 
-// loadPage decodes the result of findPage, or the block to which it refers.
-func (c *cursor) loadPage(target Posting) error {
-	c.remaining = nil
+// readPage returns the postings of the result of findPage, or the block to which it refers, and the last posting before them.
+func (c *cursor) readPage(target Posting) (content []byte, previous Posting, _ error) {
 	value, err := c.findPage(target)
 	if err != nil {
-		return err
+		return nil, previous, err
 	}
-	content := value[postingKeyBytes:]
+	content = value[postingKeyBytes:]
+	previous = Posting{Term{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}, binary.BigEndian.Uint64(value[16:])}
 	if c.isRemote() && len(content) > 0 {
-		reference, _, err := decodeStoredPage(content)
-		if err == nil {
+		var reference blockReference
+		if reference, _, err = decodeStoredPage(content); err == nil {
 			content, err = c.readBlock(c.source, reference)
 		}
-		if err != nil {
-			return err
-		}
 	}
-	c.previous = Posting{Term{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}, binary.BigEndian.Uint64(value[16:])}
-	c.page, err = decodePage(c.page[:0], content)
-	c.remaining = c.page
+	return content, previous, err
+}
+
+// loadPage decodes the result of readPage.
+func (c *cursor) loadPage(target Posting) error {
+	c.remaining = nil
+	content, previous, err := c.readPage(target)
+	if c.previous = previous; err == nil {
+		c.page, err = decodePage(c.page[:0], content)
+	}
+	if err == nil {
+		c.remaining = c.page
+	}
 	return err
 }
 
@@ -182,15 +189,20 @@ func (c *cursor) seek(target Posting) error {
 	return nil
 }
 
-// findPredecessor returns the last posting before target, or the zero posting. Targets must ascend.
+// findPredecessor returns the last posting before target, or the zero posting. It does not move the cursor.
+// Hashed terms rarely share a page, so it decodes only up to target and keeps nothing.
 func (c *cursor) findPredecessor(target Posting) (Posting, error) {
-	if err := c.seek(target); err != nil {
-		return Posting{}, err
+	content, predecessor, err := c.readPage(target)
+	if err == nil {
+		err = visitPage(content, func(posting Posting) bool {
+			isBefore := posting.isBefore(target)
+			if isBefore {
+				predecessor = posting
+			}
+			return isBefore
+		})
 	}
-	if index := len(c.page) - len(c.remaining); index > 0 {
-		return c.page[index-1], nil
-	}
-	return c.previous, nil
+	return predecessor, err
 }
 
 // advance moves past the current posting.
