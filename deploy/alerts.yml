@@ -126,6 +126,16 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
           runbook: docs/guides/certificates-and-networks.md#renew-a-certificate
+      - alert: ChainlogGrantExpires
+        # An issuer's grant gets more notice, because every grant below it ends with it and needs a renewal too.
+        expr: >-
+          min by (shard, role, grant) (chainlog_grant_expiry_timestamp_seconds{role="issuer"}) - time() < 30 * 86400
+          or min by (shard, role, grant) (chainlog_grant_expiry_timestamp_seconds{role="leaf"}) - time() < 7 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Grant {{ $labels.grant }} of {{ $labels.shard }} expires in {{ $value | humanizeDuration }} and has no renewal."
+          runbook: docs/guides/manage-keys.md#renew-a-grant
   - name: chainlog-views
     rules:
       - alert: ChainlogIntegrityAlarm

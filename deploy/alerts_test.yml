@@ -160,3 +160,24 @@ tests:
             exp_annotations:
               summary: The loss of all disks would lose the last 30s of nl/rtm.
               runbook: docs/reference/object-store.md#the-store-as-a-backup
+  - name: an issuer's grant gets 30 days of notice and a leaf 7, once for all replicas and until the renewal
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_grant_expiry_timestamp_seconds{instance="a", shard="nl/rtm", role="issuer", grant="2"}', values: 1728900+0x20 stale}
+      - {series: 'chainlog_grant_expiry_timestamp_seconds{instance="b", shard="nl/rtm", role="issuer", grant="2"}', values: 1728900+0x20 stale}
+      - {series: 'chainlog_grant_expiry_timestamp_seconds{instance="a", shard="nl/rtm", role="leaf", grant="3"}', values: 1728900+0x30}
+      - {series: 'chainlog_grant_expiry_timestamp_seconds{instance="a", shard="nl/ams", role="issuer", grant="2"}', values: 3456000+0x30}
+      - {series: 'chainlog_grant_expiry_timestamp_seconds{instance="a", shard="nl/ams", role="leaf", grant="4"}', values: 173700+0x20 stale}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: ChainlogGrantExpires
+        exp_alerts:
+          - exp_labels: {severity: warning, shard: nl/rtm, role: issuer, grant: "2"}
+            exp_annotations:
+              summary: Grant 2 of nl/rtm expires in 20d 0h 0m 0s and has no renewal.
+              runbook: docs/guides/manage-keys.md#renew-a-grant
+          - exp_labels: {severity: warning, shard: nl/ams, role: leaf, grant: "4"}
+            exp_annotations:
+              summary: Grant 4 of nl/ams expires in 2d 0h 0m 0s and has no renewal.
+              runbook: docs/guides/manage-keys.md#renew-a-grant
+      - {eval_time: 25m, alertname: ChainlogGrantExpires, exp_alerts: []}

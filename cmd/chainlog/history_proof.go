@@ -51,14 +51,17 @@ func (app *application) writeHistoryProof(ctx context.Context, shardText string,
 	if len(data) >= maxEvidenceBytes {
 		return entry.Errorf(entry.CodeLimitExceeded, "the proof has %d bytes, and the limit is %d; use --omit-content or 'chainlog audit --key'", len(data), maxEvidenceBytes)
 	}
-	if err := fileutil.WriteFile(flags.outputPath, append(data, '\n'), 0o600); err != nil {
+	if flags.omitContent && len(unlisted) != 0 {
+		app.printNotice("the file has only the hashes of the key's spellings, so 'verify --key' needs a further --key for each of %q", unlisted)
+	}
+	if flags.outputPath == standardOutputPath {
+		_, err := app.stdout.Write(append(data, '\n'))
+		return err
+	} else if err := fileutil.WriteFile(flags.outputPath, append(data, '\n'), 0o600); err != nil {
 		return err
 	}
 	app.printResult(map[string]any{"shard": file.Shard, "event_count": len(result.Events), "head_size": file.Head.Size, "coverage": result.Coverage, "file": flags.outputPath},
 		"Wrote the proof that key %q has exactly %d events in %s, to %s", flags.key, len(result.Events), describeHistoryRanges(file), flags.outputPath)
-	if flags.omitContent && len(unlisted) != 0 {
-		app.printNotice("the file has only the hashes of the key's spellings, so 'verify --key' needs a further --key for each of %q", unlisted)
-	}
 	if result.Coverage != verifier.CoverageComplete {
 		app.printNotice("%s", describeCoverageGap(file, result.Coverage))
 	}

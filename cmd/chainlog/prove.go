@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,9 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/fileutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/audit"
 )
+
+// standardOutputPath, as the value of --output, prints the proof in place of the result.
+const standardOutputPath = "-"
 
 type proveFlags struct {
 	trust       trustFlags
@@ -34,7 +38,7 @@ file also has the key's history in the country's shard, which took the port's ea
 		Example: "  chainlog prove nl/rtm 42 --output proof.json\n  chainlog prove nl/rtm --key CSQU3054383 --output proof.json\n  chainlog verify proof.json --trust trust.json",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := fileutil.CheckOutputPath(flags.outputPath, nil); err != nil {
+			if err := fileutil.CheckOutputPath(flags.outputPath, nil); err != nil && flags.outputPath != standardOutputPath {
 				return err
 			}
 			switch hasPosition := len(arguments) == 2; {
@@ -51,10 +55,29 @@ file also has the key's history in the country's shard, which took the port's ea
 		},
 	}
 	command.Flags().StringVar(&flags.key, "key", "", "prove the complete history of this event `KEY`")
-	command.Flags().StringVar(&flags.outputPath, "output", "", "proof `FILE` to write")
+	command.Flags().StringVar(&flags.outputPath, "output", "", "proof `FILE` to write, or - for standard output")
 	command.Flags().BoolVar(&flags.omitContent, "omit-content", false, "leave out event keys and payloads, so that the proof may leave the country")
 	command.Flags().BoolVar(&flags.isPortOnly, "port-only", false, "with --key, leave out a port's earlier events in its country's shard")
 	flags.trust.addWitnessFlags(command.Flags())
+	return command
+}
+
+// newProxyProveCommand is prove for a readRoute: it prints the proof, and takes POSITION as a flag.
+func newProxyProveCommand(app *application) *cobra.Command {
+	command := newProveCommand(app)
+	position, runProve := command.Flags().String("position", "", ""), command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		hasPosition := command.Flags().Changed("position")
+		if hasPosition == command.Flags().Changed("key") {
+			return newUsageError("give either the parameter position or key")
+		} else if hasPosition {
+			arguments = append(arguments, *position)
+		}
+		if err := command.Flags().Set("output", standardOutputPath); err != nil {
+			return err
+		}
+		return runProve(command, arguments)
+	}
 	return command
 }
 
@@ -79,7 +102,9 @@ func (app *application) writeProof(ctx context.Context, shardText, positionText 
 	if err != nil {
 		return err
 	}
-	if err := fileutil.WriteJSON(flags.outputPath, file, 0o600); err != nil {
+	if flags.outputPath == standardOutputPath {
+		return json.NewEncoder(app.stdout).Encode(file)
+	} else if err := fileutil.WriteJSON(flags.outputPath, file, 0o600); err != nil {
 		return err
 	}
 	app.printResult(map[string]any{"shard": file.Shard, "position": position, "head_size": file.Head.Size, "file": flags.outputPath},

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -12,14 +11,17 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/retry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/ingest"
-	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/proxy"
 	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 )
 
+// proxyProbeTimeout bounds the answer of /readyz.
+const proxyProbeTimeout = 3 * time.Second
+
 func newProxyCommand(app *application) *cobra.Command {
-	var listenAddress, stateDirectory string
+	var listenAddress, metricsAddress, stateDirectory string
 	command := &cobra.Command{
 		Use:   "proxy --listen ADDRESS",
 		Short: "Append, subscribe and read over plain HTTP, for a program on this machine",
@@ -27,7 +29,8 @@ func newProxyCommand(app *application) *cobra.Command {
 to its state directory, and prints "ready". Each request needs "Authorization: Bearer TOKEN".
 
   POST /v1/append?shard=S           one event or an array; an Idempotency-Key header makes retries safe;
-                                    the first event may have "if_last_position"
+                                    the first event may have "if_last_position"; with format=epcis, one document
+  GET  /v1/prove?shard=S&position=N a proof file; or with key=K, that of the key's history
   POST /v1/hold/place?shard=S&key=K also /v1/hold/release; both take name and reason
   GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
                                     resume with after=POSITION:CHAIN_HASH in place of from
@@ -39,11 +42,12 @@ With own=true, subscribe, read and history give only the key's own entries, and 
   curl -H "Authorization: Bearer $(cat .chainlog-proxy/token)" 'http://127.0.0.1:7600/v1/get?shard=nl/rtm&key=CSQU3054383'`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runProxy(command.Context(), listenAddress, stateDirectory)
+			return app.runProxy(command.Context(), listenAddress, metricsAddress, stateDirectory)
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "", "loopback `ADDRESS` on which to serve; port 0 selects a free one")
 	command.Flags().StringVar(&stateDirectory, "state-directory", ".chainlog-proxy", "`DIRECTORY` for the token and the idempotency keys")
+	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`ADDRESS` for /metrics, /livez and /readyz over plain HTTP")
 	requireFlags(command, "listen")
 	return command
 }
@@ -53,10 +57,11 @@ type proxyHandler struct {
 	app        *application
 	appender   *proxy.Appender
 	cursors    *proxy.CursorStore
+	metrics    *proxy.Metrics
 	viewClient *viewservice.Client
 }
 
-func (app *application) runProxy(ctx context.Context, listenAddress, stateDirectory string) error {
+func (app *application) runProxy(ctx context.Context, listenAddress, metricsAddress, stateDirectory string) (result error) {
 	if _, err := app.loadSigner(); err != nil {
 		return err
 	}
@@ -79,29 +84,57 @@ func (app *application) runProxy(ctx context.Context, listenAddress, stateDirect
 	if err := cursors.CreateReserve(); err != nil {
 		app.printNotice("the first read of a shard may fail while the disk is full: %v", err)
 	}
+	metrics := proxy.NewMetrics(appender)
+	stopMetrics, err := app.serveMetrics(ctx, metricsAddress, func() error { return checkProxyReadiness(ctx, logClient) }, metrics)
+	if err != nil {
+		return err
+	}
+	defer func() { stopMetrics(result) }()
 	app.printNotice("serving %s; the token is in %s", server.URL, stateDirectory)
 	if err := app.printReady(); err != nil {
 		return err
 	}
-	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: cursors, viewClient: app.newViewClient()})
+	return server.Serve(ctx, &proxyHandler{app: app, appender: appender, cursors: cursors, metrics: metrics, viewClient: app.newViewClient()})
+}
+
+// checkProxyReadiness fails unless a node of some configured country answers. One country's outage leaves the others' requests to serve.
+func checkProxyReadiness(ctx context.Context, logClient *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, proxyProbeTimeout)
+	defer cancel()
+	countries := logClient.ListCountries()
+	// Client.GetRegistry would return its cached copy.
+	fetchHead := func(ctx context.Context, index int, send func(struct{}, error)) {
+		_, _, err := logClient.GetHead(ctx, entry.GetRegistryName(countries[index]), 0)
+		send(struct{}{}, err)
+	}
+	for answer := range retry.Hedge(ctx, len(countries), 1, fetchHead) {
+		if answer.Err == nil {
+			return nil
+		}
+	}
+	return entry.Errorf(entry.CodeUnavailable, "no node of %v answered within %s", countries, proxyProbeTimeout)
 }
 
 // holdCommands answer a POST with their JSON output, as the command of a readRoute does.
 var holdCommands = map[string]func(*application) *cobra.Command{"/v1/hold/place": newHoldPlaceCommand, "/v1/hold/release": newHoldReleaseCommand}
 
 func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	route, isRead := readRoutes[request.URL.Path]
+	path := request.URL.Path
+	route, isRead := readRoutes[path]
+	var serve http.HandlerFunc
 	switch {
 	case request.Method == http.MethodGet && isRead:
-		h.serveRead(writer, request, route)
-	case request.Method == http.MethodPost && request.URL.Path == "/v1/append":
-		h.serveAppend(writer, request)
-	case request.Method == http.MethodPost && holdCommands[request.URL.Path] != nil:
-		h.serveHoldCommand(writer, request)
+		serve = func(writer http.ResponseWriter, request *http.Request) { h.serveRead(writer, request, route) }
+	case request.Method == http.MethodPost && path == "/v1/append":
+		serve = h.serveAppend
+	case request.Method == http.MethodPost && holdCommands[path] != nil:
+		serve = h.serveHoldCommand
 	default:
-		err := entry.Errorf(entry.CodeNotFound, "there is no %s %.80q; see 'chainlog proxy --help'", request.Method, request.URL.Path)
+		err := entry.Errorf(entry.CodeNotFound, "there is no %s %.80q; see 'chainlog proxy --help'", request.Method, path)
 		proxy.WriteJSON(writer, err.Code, err)
+		return
 	}
+	h.metrics.Instrument(path, serve).ServeHTTP(writer, request)
 }
 
 // serveHoldCommand refuses a body. If it ignored a name there, the command would place or release the hold without a name.
@@ -113,45 +146,4 @@ func (h *proxyHandler) serveHoldCommand(writer http.ResponseWriter, request *htt
 		return
 	}
 	h.serveRead(writer, request, readRoute{newCommand: holdCommands[request.URL.Path], arguments: []string{"shard", "key"}, flags: []string{"name", "reason"}})
-}
-
-func (h *proxyHandler) serveAppend(writer http.ResponseWriter, request *http.Request) {
-	shard, content, err := parseAppendRequest(writer, request)
-	result := client.Result{Outcome: client.Refused, Err: err}
-	if err == nil {
-		for _, event := range content.Events {
-			content.RequestKeys = append(content.RequestKeys, event.Key)
-		}
-		var keys keyNormalizer
-		keys.normalizeKeys(content.Events)
-		keys.printSummary(&application{stderr: noticeWriter(writer.Header())})
-		// The append's own timeout comes first, and its result says more.
-		ctx, cancel := context.WithTimeout(request.Context(), h.app.timeout+time.Second)
-		defer cancel()
-		result = h.appender.AppendEvents(ctx, shard, request.Header.Get("Idempotency-Key"), content)
-	}
-	line := newResultLine(shard, result)
-	proxy.WriteJSON(writer, line.Code, line)
-}
-
-func parseAppendRequest(writer http.ResponseWriter, request *http.Request) (_ entry.ShardName, content proxy.Content, _ error) {
-	query, err := parseProxyQuery(request, []string{"shard"}, nil)
-	if err != nil {
-		return "", content, err
-	}
-	shard, err := entry.ParseShardName(query.Get("shard"))
-	if err != nil {
-		return "", content, err
-	}
-	if keys := request.Header.Values("Idempotency-Key"); len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
-		return shard, content, newUsageError("the Idempotency-Key header is empty or repeated")
-	}
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, jsonlines.MaxLineBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return shard, content, entry.Errorf(entry.CodeEntryTooLarge, "the body exceeds %d bytes; an entry holds at most %d", jsonlines.MaxLineBytes, entry.MaxEntryBytes)
-	} else if err != nil {
-		return shard, content, newUsageError("read the body: %v", err)
-	}
-	content.Events, content.IfLastPosition, err = jsonlines.ParseEvents(body)
-	return shard, content, err
 }

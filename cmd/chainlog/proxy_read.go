@@ -30,6 +30,7 @@ var readRoutes = map[string]readRoute{
 	"/v1/holdings":  {newHoldingsCommand, []string{"shard", "party"}, []string{"min_position", "limit", "after", "after_base64"}, false},
 	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to", "since", "until", "types", "own"}, false},
 	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after", "since", "types", "own"}, true},
+	"/v1/prove":     {newProxyProveCommand, []string{"shard"}, []string{"position", "key", "omit_content", "port_only"}, false},
 }
 
 // parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.

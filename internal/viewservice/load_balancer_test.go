@@ -58,6 +58,7 @@ func TestEachConnectionToOneAddressIsAuthorized(t *testing.T) {
 			Logger: slog.New(slog.DiscardHandler), Listener: listener, NewHandler: func(v *view.View) http.Handler { return NewHandler(logClient, v) },
 		}))
 		t.Cleanup(func() { _ = v.Close() })
+		testutil.RequireNoError(t, v.WaitUntilReady(t.Context())) // A call to a starting view takes two connections.
 	}
 	address, logClient := startLoadBalancer(t, backends), cluster.NewClient(cluster.Country.AdminSigner)
 	getShipment := func(otherShards ...entry.ShardName) error {

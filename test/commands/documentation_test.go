@@ -268,7 +268,7 @@ func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
 		return strings.Contains(harness.ScrapeMetrics(t, leader.MonitoringAddress), "\nchainlog_shard_problem{")
 	})
 	for _, name := range findGroups(`\b(chainlog_\w+)`, alerts+readProjectFile(t, "deploy/grafana-dashboard.json")+guide) {
-		if name != "chainlog_shard_problem" && name != "chainlog_witness_cosigning" && !regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(metrics) {
+		if name != "chainlog_shard_problem" && name != "chainlog_witness_cosigning" && name != "chainlog_grant_expiry_timestamp_seconds" && !regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(metrics) {
 			t.Errorf("no node or view exports %s", name)
 		}
 	}

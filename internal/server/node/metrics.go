@@ -146,6 +146,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		status := hosted.GetStatus()
 		collectShard(out, hosted, status, n.config.Name)
 		collectArchive(out, hosted)
+		collectGrantExpiry(out, hosted, status.Shard)
 		collectAdmission(out, hosted.GetQueue().BuildReport(), status.Shard)
 		byteCount := storage.MeasureShardBytes(filepath.Join(n.config.DataDirectory, storageDirectory), entry.ShardName(status.Shard))
 		out.emitGauge("shard_bytes", "Size of the replica's local segments and checkpoint states.", float64(byteCount), "shard", status.Shard)
