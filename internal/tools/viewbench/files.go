@@ -33,6 +33,8 @@ type storedPage struct {
 	head, records               []byte
 }
 
+func (p *storedPage) countRecords() int { return int(p.lastPosition - p.firstPosition + 1) }
+
 func (p *storedPage) encodePage() []byte {
 	header := binary.AppendUvarint(binary.AppendUvarint(nil, p.firstPosition), p.lastPosition)
 	return codec.AppendBytes(codec.AppendBytes(header, p.head), p.records)

@@ -32,13 +32,15 @@ const (
 
 type logOptions struct {
 	keyCount, preloadedKeyCount, groupCount int
+	eventsPerGroup                          int
 	hasEventTimes                           bool
 }
 
 func parseLogOptions(flags *flag.FlagSet, arguments []string) (options logOptions) {
 	flags.IntVar(&options.keyCount, "keys", 1_440_000, "number of keys from which the groups' events draw")
 	flags.IntVar(&options.preloadedKeyCount, "preloaded-keys", -1, "number of keys that have a row before the first group; -1 for all")
-	flags.IntVar(&options.groupCount, "groups", 7000, fmt.Sprintf("number of groups of %d events", eventsPerGroup))
+	flags.IntVar(&options.groupCount, "groups", 7000, "number of groups")
+	flags.IntVar(&options.eventsPerGroup, "group-events", 200, fmt.Sprintf("number of events in a group; groups of up to %d are served as whole pages, as on a shard with few views", maxUnstripedEventCount))
 	flags.BoolVar(&options.hasEventTimes, "epcis", false, "make the JSON half of the payloads complete EPCIS events with an eventTime, which the custody rules parse")
 	requireNoError(flags.Parse(arguments))
 	if options.preloadedKeyCount < 0 {
@@ -82,7 +84,7 @@ func generateLog(directory string, options logOptions) {
 	grants := cluster.Log.ListRecords(1, cluster.Log.GetPosition())
 	g.writePage(preload, grants, verifier.PrepareRecords(cluster.Log.ID, grants))
 	g.writePages(preload, options.preloadedKeyCount/preloadEventsPerEntry/preloadEntriesPerPage, preloadEntriesPerPage, preloadEventsPerEntry, func(eventIndex int) int { return eventIndex })
-	g.writePages(groups, options.groupCount, eventsPerGroup, 1, func(int) int { return -1 })
+	g.writePages(groups, options.groupCount, options.eventsPerGroup, 1, func(int) int { return -1 })
 	requireNoError(preload.Close())
 	requireNoError(groups.Close())
 }

@@ -2,7 +2,7 @@
 // The source only copies prepared bytes, so it needs little CPU and feeds several views the same log at once.
 //
 //	viewbench generate -directory D    writes a signed log of the benchmark's workload (2.3 GB by default)
-//	viewbench serve -directory D       serves that log from three nodes, as whole pages and then as six stripes
+//	viewbench serve -directory D       serves that log from three nodes, as whole pages and then, unless its groups are small, as six stripes
 //	viewbench view -directory D        runs one view against that source, and prints each phase's cost
 //
 // compare.sh runs the views of several builds at the same time, and prints their ratios.
@@ -18,10 +18,9 @@ import (
 )
 
 const (
-	signerCount    = 3200
-	readerCount    = 16
-	eventsPerGroup = 200
-	stripeCount    = 6
+	signerCount = 3200
+	readerCount = 16
+	stripeCount = 6
 )
 
 func main() {

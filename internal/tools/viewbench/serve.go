@@ -23,6 +23,9 @@ import (
 
 const (
 	neededStripeCount = 4
+	// maxUnstripedEventCount is the size of the largest groups that are sent as whole pages.
+	maxUnstripedEventCount = 16
+	noStripe               = -1
 	// stripeDelay separates the arrivals of a group's fragments, which take different paths between machines.
 	stripeDelay = 300 * time.Microsecond
 	// groupsPerStripeOrder is the number of groups after which the stripes arrive in another order.
@@ -97,27 +100,47 @@ func (s *source) serveTail(ctx context.Context, conn *transport.Conn, request *a
 		<-ctx.Done()
 		return err
 	case request.TreeId != 0:
-		return s.serveStripe(ctx, conn, int(request.TreeId-1), request.FromPosition)
+		stripe := int(request.TreeId - 1)
+		return s.serveGroups(ctx, conn, stripe, request.FromPosition, func(index int) error {
+			_, err := conn.Write(s.frames[index][stripe])
+			return err
+		})
 	}
-	return s.servePreload(conn, request.FromPosition)
+	if err := s.servePreload(conn, request.FromPosition); err != nil {
+		return err
+	}
+	isStriped := s.groups[0].countRecords() > maxUnstripedEventCount
+	if !isStriped {
+		go func() {
+			defer cancel()
+			_ = s.serveGroups(ctx, conn, noStripe, request.FromPosition, func(index int) error { return writePage(conn, s.groups[index]) }) // The view reconnects.
+		}()
+	}
+	var err error
+	for ; err == nil && ctx.Err() == nil; time.Sleep(transport.MinStatusInterval) {
+		err = conn.WriteMessage(transport.FrameTailStatus, &api.TailStatus{Position: s.groups[0].firstPosition - 1, AdvisesStripes: isStriped})
+	}
+	return err
+}
+
+func writePage(conn *transport.Conn, page storedPage) error {
+	return conn.WriteMessage(transport.FramePage, &api.Page{FirstPosition: page.firstPosition, RecordCount: uint32(page.countRecords()), Records: page.records, Head: page.head})
 }
 
 func (s *source) servePreload(conn *transport.Conn, fromPosition uint64) (err error) {
 	for _, page := range s.preload {
 		if err == nil && page.firstPosition >= fromPosition {
-			err = conn.WriteMessage(transport.FramePage, &api.Page{FirstPosition: page.firstPosition, RecordCount: uint32(page.lastPosition - page.firstPosition + 1), Records: page.records, Head: page.head})
+			err = writePage(conn, page)
 		}
 		if page.firstPosition == 1 {
 			time.Sleep(firstSaveDelay)
 		}
 	}
-	for ; err == nil; time.Sleep(transport.MinStatusInterval) {
-		err = conn.WriteMessage(transport.FrameTailStatus, &api.TailStatus{Position: s.groups[0].firstPosition - 1, AdvisesStripes: true})
-	}
 	return err
 }
 
-func (s *source) serveStripe(ctx context.Context, conn *transport.Conn, stripe int, fromPosition uint64) error {
+// serveGroups calls send with the index of each group when that is due.
+func (s *source) serveGroups(ctx context.Context, conn *transport.Conn, stripe int, fromPosition uint64, send func(index int) error) error {
 	pace := s.pacings[conn.Peer.PublicKey]
 	for next := sort.Search(len(s.groups), func(index int) bool { return s.groups[index].firstPosition >= fromPosition }); ctx.Err() == nil; {
 		if int64(next) >= pace.endGroup.Load() {
@@ -125,13 +148,16 @@ func (s *source) serveStripe(ctx context.Context, conn *transport.Conn, stripe i
 			continue
 		}
 		if interval := pace.intervalNanoseconds.Load(); interval != 0 {
-			delay := time.Duration((stripe+next/groupsPerStripeOrder)%stripeCount) * stripeDelay
+			var delay time.Duration
+			if stripe != noStripe {
+				delay = time.Duration((stripe+next/groupsPerStripeOrder)%stripeCount) * stripeDelay
+			}
 			time.Sleep(time.Until(time.Unix(0, pace.startNanoseconds.Load()+(int64(next)-pace.firstGroup.Load())*interval).Add(delay)))
 		} else if int64(s.groups[next].lastPosition) > pace.readablePosition.Load()+pace.backlogCount.Load() {
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		if _, err := conn.Write(s.frames[next][stripe]); err != nil {
+		if err := send(next); err != nil {
 			return err
 		}
 		next++

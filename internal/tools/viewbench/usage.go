@@ -24,7 +24,7 @@ func readUsage() (result usage) {
 }
 
 // formatUsage divides the usage from start to end among groupCount groups. Linux counts a page that is populated ahead as a fault.
-func formatUsage(start, end usage, groupCount int) string {
+func formatUsage(start, end usage, groupCount, eventsPerGroup int) string {
 	before, after := &start.resources, &end.resources
 	groups, events := float64(groupCount), float64(groupCount*eventsPerGroup)
 	user, system := float64(after.Utime.Nano()-before.Utime.Nano())/1e3/events, float64(after.Stime.Nano()-before.Stime.Nano())/1e3/events

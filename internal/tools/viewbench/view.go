@@ -175,7 +175,7 @@ func (m *measurement) startObservers(phaseName string, phaseIndex int) (stop fun
 
 // runPhase has the source send groupCount groups, and describes their cost.
 func (m *measurement) runPhase(name string, groupCount int) string {
-	firstGroup, isLive := m.nextGroup, strings.HasPrefix(name, "live")
+	firstGroup, isLive, eventsPerGroup := m.nextGroup, strings.HasPrefix(name, "live"), m.groups[0].countRecords()
 	m.nextGroup += groupCount
 	backlogCount, err := strconv.Atoi(strings.TrimPrefix(name, "backlog"))
 	if err != nil {
@@ -191,7 +191,7 @@ func (m *measurement) runPhase(name string, groupCount int) string {
 	m.pace.startNanoseconds.Store(sendTime.UnixNano())
 	m.pace.endGroup.Store(int64(m.nextGroup))
 	m.waitForPosition(m.groups[m.nextGroup-1].lastPosition)
-	line := formatUsage(start, readUsage(), groupCount)
+	line := formatUsage(start, readUsage(), groupCount, eventsPerGroup)
 	if !isLive {
 		return line
 	}
@@ -199,7 +199,10 @@ func (m *measurement) runPhase(name string, groupCount int) string {
 	defer m.mutex.Unlock()
 	delays := make([]time.Duration, groupCount)
 	for index := range delays {
-		completionTime := sendTime.Add(time.Duration(index)*m.groupInterval + (neededStripeCount-1)*stripeDelay)
+		completionTime := sendTime.Add(time.Duration(index) * m.groupInterval)
+		if eventsPerGroup > maxUnstripedEventCount {
+			completionTime = completionTime.Add((neededStripeCount - 1) * stripeDelay)
+		}
 		delays[index] = m.readableTimes[firstGroup+index].Sub(completionTime)
 	}
 	slices.Sort(delays)
