@@ -8,16 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
 	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/proof"
 	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
-// relayQueueLength is the number of batches by which a relay's subscribers may run ahead of its Next.
-const relayQueueLength = 16
+// A relay's subscribers may run ahead of its Next by relayQueueLength batches, within maxQueuedBatchBytes or one batch.
+const (
+	relayQueueLength    = 16
+	maxQueuedBatchBytes = 16 << 20
+)
 
 // ConsumerOptions configures a Consumer. The zero value reads from the genesis.
 type ConsumerOptions struct {
@@ -68,7 +73,11 @@ type Batch struct {
 	// candidate also has the records before ConsumerOptions.From. It is nil in all but the last part of a batch.
 	candidate *batch.Candidate
 	// pages are set if the Consumer feeds a relay.
-	pages []*api.Page
+	pages []subscriber.RelayedPage
+	// buffers hold records that nothing uses after Recycle.
+	buffers []*code.Buffer
+	// queuedBytes is the batch's part of maxQueuedBatchBytes.
+	queuedBytes int64
 	// isDeferred reports that the relay receives the batch after its verdicts.
 	isDeferred bool
 }
@@ -80,7 +89,19 @@ func (b *Batch) Recycle() {
 	if b.candidate != nil {
 		b.candidate.Recycle()
 	}
+	for _, buffer := range b.buffers {
+		buffer.Release()
+	}
 	*b = Batch{}
+}
+
+func (b *Batch) hasOnlyKinds(kinds ...entry.Kind) bool {
+	for index := range b.Records {
+		if !slices.Contains(kinds, b.Records[index].Entry.Kind) {
+			return false
+		}
+	}
+	return true
 }
 
 // Consumer returns a shard's entries in order. It verifies hashes, signatures and authority, and
@@ -98,7 +119,8 @@ type Consumer struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	// batches holds records that match a head and await their verdicts.
-	batches chan *Batch
+	batches    chan *Batch
+	batchBytes *semaphore.Weighted
 	// remainder is the batch of which Next has returned only a part, or nil.
 	remainder *Batch
 	// deferredCount is the number of deferred batches that the relay has yet to receive.
@@ -113,7 +135,8 @@ type Consumer struct {
 	registryCheckTime time.Time
 	subscriber        *subscriber.Subscriber
 	// relay is nil unless the Consumer feeds one.
-	relay subscriber.Relay
+	relay  subscriber.Relay
+	tuning subscriber.Tuning
 	// lastTimestamp is that of the last record that matched a head.
 	lastTimestamp atomic.Int64
 
@@ -149,7 +172,7 @@ func (c *Client) NewConsumer(ctx context.Context, shard entry.ShardName, options
 		queueLength = relayQueueLength
 	}
 	consumer := &Consumer{
-		client: c, shard: shard, shardID: route.shardID, options: options, relay: relay,
+		client: c, shard: shard, shardID: route.shardID, options: options, relay: relay, tuning: subscriber.GetTuning(ctx), batchBytes: semaphore.NewWeighted(maxQueuedBatchBytes),
 		heads: headTracker{receivedSize: state.GetPosition()}, batches: make(chan *Batch, queueLength), verifier: state,
 		start: Cursor{state.GetPosition(), state.GetChainHash()},
 	}
@@ -194,6 +217,7 @@ func (c *Consumer) Next(ctx context.Context) (*Batch, error) {
 		if c.remainder == nil {
 			select {
 			case c.remainder = <-c.batches:
+				c.batchBytes.Release(c.remainder.queuedBytes)
 			case <-c.ctx.Done():
 			case <-ctx.Done():
 				return nil, explainContextError(ctx, c.shard, c.subscriber.GetLastFailure())
@@ -266,12 +290,7 @@ func (c *Consumer) relayBatch(batch *Batch) {
 	if c.relay == nil {
 		return
 	}
-	batch.isDeferred = c.deferredCount.Load() > 0
-	for i := range batch.Records {
-		if kind := batch.Records[i].Entry.Kind; kind != entry.KindEvents && kind != entry.KindTombstone && kind != entry.KindAttest {
-			batch.isDeferred = true
-		}
-	}
+	batch.isDeferred = c.deferredCount.Load() > 0 || !batch.hasOnlyKinds(entry.KindEvents, entry.KindTombstone, entry.KindAttest)
 	if batch.isDeferred {
 		c.deferredCount.Add(1)
 	} else {
@@ -316,6 +335,10 @@ func (c *Consumer) GetLastFailure() *entry.Error { return c.subscriber.GetLastFa
 // GetProgressCount returns a number that grows while new records arrive, before Next can return them.
 // After a timeout of Next, it tells a slow link from a stalled one.
 func (c *Consumer) GetProgressCount() uint64 { return c.subscriber.GetProgressCount() }
+
+// IsBehind reports whether the Consumer trails the shard: from when a record that it knows of has stayed
+// unverified for 500 ms, until it needs at most 100 ms. A caller that is slow to call Next delays verification.
+func (c *Consumer) IsBehind() bool { return c.subscriber.IsBehind() }
 
 // Close stops the Consumer and saves its latest head.
 func (c *Consumer) Close() {

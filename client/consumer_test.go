@@ -385,7 +385,7 @@ type relayFunction func(subscriber.ReaderState, []client.Record)
 
 func (relayFunction) GetOffer() (*api.RelayOffer, *stripe.Table) { return nil, nil }
 
-func (f relayFunction) PublishPages(state subscriber.ReaderState, _ []*api.Page, records []client.Record) {
+func (f relayFunction) PublishPages(state subscriber.ReaderState, _ []subscriber.RelayedPage, records []client.Record) {
 	f(state, records)
 }
 

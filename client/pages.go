@@ -37,8 +37,12 @@ func (v *pageVerifier) verifyUntilStopped() {
 
 // deliverPages passes pages on as far as they verify, and reports whether all did.
 func (v *pageVerifier) deliverPages(pages []subscriber.Page) bool {
-	messages := make([]*api.Page, len(pages))
-	for index, page := range pages {
+	joined := pages
+	if v.relay != nil {
+		joined = subscriber.JoinSmallPages(pages)
+	}
+	messages := make([]*api.Page, len(joined))
+	for index, page := range joined {
 		messages[index] = page.Page
 	}
 	verified, err := v.verifyPages(messages, pages[len(pages)-1].GetConnection())
@@ -54,12 +58,30 @@ func (v *pageVerifier) deliverPages(pages []subscriber.Page) bool {
 		return false
 	}
 	v.subscriber.ObserveHead(verified.Head.Size)
+	v.attachPages(verified, joined)
 	v.relayBatch(verified)
-	select {
-	case v.batches <- verified:
-	case <-v.ctx.Done():
+	if v.batchBytes.Acquire(v.ctx, verified.queuedBytes) == nil {
+		select {
+		case v.batches <- verified:
+		case <-v.ctx.Done():
+		}
 	}
 	return v.ctx.Err() == nil
+}
+
+// attachPages gives verified the memory of the pages from which its records were decoded.
+func (v *pageVerifier) attachPages(verified *Batch, pages []subscriber.Page) {
+	// The verifier and the caller keep parts of other entries.
+	isReusable := v.tuning.ReusesRecords && verified.hasOnlyKinds(entry.KindEvents)
+	for _, page := range pages {
+		verified.queuedBytes = min(verified.queuedBytes+int64(len(page.Records)), maxQueuedBatchBytes)
+		if v.relay != nil {
+			verified.pages = append(verified.pages, page.TakeForRelay())
+		}
+		if isReusable && page.Buffer != nil {
+			verified.buffers = append(verified.buffers, page.Buffer)
+		}
+	}
 }
 
 // verifyPages checks that pages continue the chain, match majority-signed heads and have only
@@ -72,7 +94,7 @@ func (v *pageVerifier) verifyPages(pages []*api.Page, connection any) (*Batch, e
 	// The last head covers all the records. A relay passes each page on, so it checks every head.
 	checkedPages, result := pages[len(pages)-1:], new(Batch)
 	if v.relay != nil {
-		checkedPages, result.pages = pages, pages
+		checkedPages = pages
 	}
 	heads, anchors, registryPosition := make([]proof.Head, len(checkedPages)), make([]batch.Anchor, len(checkedPages)), uint64(0)
 	for i, page := range checkedPages {

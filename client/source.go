@@ -19,7 +19,7 @@ const defaultLeaderLookupTimeout = 200 * time.Millisecond
 func (c *Consumer) newSubscriberOptions(position uint64) subscriber.Options {
 	getLeaderName := sync.OnceValue(c.findLeaderName)
 	options := subscriber.Options{
-		Shard: c.shard, Position: position, MinSourcePosition: c.options.MinSourcePosition, IsPinned: c.options.Node != "", OnAlarm: c.raiseAlarm, Logger: c.client.cluster.logger,
+		Shard: c.shard, Position: position, MinSourcePosition: c.options.MinSourcePosition, IsPinned: c.options.Node != "", Pacer: c.tuning.Pacer, OnAlarm: c.raiseAlarm, Logger: c.client.cluster.logger,
 		ListReplicas: func(ctx context.Context) ([]subscriber.Source, error) { return c.listSources(ctx, getLeaderName) },
 		Dial: func(ctx context.Context, target transport.Target) (*transport.Conn, error) {
 			return transport.Dial(ctx, c.client.certificate, target, transport.ProtocolTail)

@@ -115,7 +115,7 @@ func (s *shardView) attachCluster(cluster *viewsource.Cluster) error {
 	}
 	cluster.Logger, cluster.OnAlarm, cluster.Staleness = s.logger, s.reportAlarm, s.trackStaleness()
 	s.relayed = s.view.relay.AddShard(s.name, s.cache.readVerifiedChunk)
-	cluster.Relayed = s.relayed
+	cluster.Relayed, cluster.Pacer = s.relayed, &s.watermark.pacer
 	return nil
 }
 

@@ -7,10 +7,14 @@ import (
 	"sync"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
 )
 
 // watermark is the position that a shard serves, and the reads that wait for a later one.
 type watermark struct {
+	// pacer counts the waiting reads, which end the pauses between the stream's rounds.
+	pacer subscriber.Pacer
+
 	mutex sync.Mutex
 	// position is 0 while the shard serves none.
 	position uint64
@@ -96,9 +100,12 @@ func (s *shardView) waitForPosition(ctx context.Context, minPosition uint64) err
 		if waiter == nil {
 			return s.waitForConfirmation(ctx, minPosition, s.staleness.CheckLocalRead)
 		}
+		removeFromPacer := s.watermark.pacer.AddWaiter()
 		select {
 		case <-waiter:
+			removeFromPacer()
 		case <-ctx.Done():
+			removeFromPacer()
 			s.watermark.removeWaiter(waiter)
 			if errors.Is(ctx.Err(), context.Canceled) {
 				return entry.Errorf(entry.CodeCanceled, "the read of shard %s at position %d was canceled", s.name, minPosition)

@@ -88,6 +88,8 @@ type process struct {
 	position atomic.Uint64
 	// verificationTime is the time.Duration that a view takes for a page.
 	verificationTime atomic.Int64
+	// repairCount counts the repairs that a view has started.
+	repairCount atomic.Int64
 	// delays holds the time from each position's publication to its verification, under mutex.
 	delays map[uint64]time.Duration
 }
@@ -240,7 +242,7 @@ func (s *simulation) startViewOn(machine *simnet.Machine, position uint64, accep
 	s.views = append(s.views, p)
 	p.position.Store(position)
 	options := subscriber.Options{
-		Shard: s.log.Name, Position: position, Logger: slog.New(slog.DiscardHandler),
+		Shard: s.log.Name, Position: position, Logger: slog.New(slog.NewTextHandler(repairCounter{&p.repairCount}, nil)),
 		OnAlarm: func(source string, _ *entry.Error) {
 			s.update(func() { s.alarmSources = append(s.alarmSources, source) })
 		},
@@ -268,6 +270,14 @@ func (s *simulation) startViewOn(machine *simnet.Machine, position uint64, accep
 	s.goroutines.Go(func() { p.verifyPages(subscriber.Start(p.ctx, options)) })
 }
 
+// repairCounter is a log that counts the starts of repairs.
+type repairCounter struct{ count *atomic.Int64 }
+
+func (c repairCounter) Write(line []byte) (int, error) {
+	c.count.Add(int64(bytes.Count(line, []byte("repairing"))))
+	return len(line), nil
+}
+
 func (p *process) verifyPages(source *subscriber.Subscriber) {
 	defer source.Wait()
 	for pages, err := source.TakePages(); err == nil; pages, err = source.TakePages() {
@@ -282,7 +292,12 @@ func (p *process) verifyPages(source *subscriber.Subscriber) {
 			}
 			time.Sleep(time.Duration(p.verificationTime.Load()))
 			source.ObserveHead(position)
-			p.feed.PublishPage(page.Page, false)
+			if relayed := page.TakeForRelay(); relayed.Compressed != nil {
+				p.feed.PublishCompressedPage(relayed.Page, relayed.Compressed, false)
+				page.Buffer.Release()
+			} else {
+				p.feed.PublishPage(relayed.Page, false)
+			}
 			p.update(func() { p.delays[position] = time.Since(p.publishTimes[position]) })
 			p.position.Store(position)
 		}

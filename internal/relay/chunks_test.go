@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/snapshot"
@@ -69,7 +70,7 @@ func startErasingShard(t *testing.T, readCachedChunk ChunkReader) (shard *Relaye
 	shard = New(cluster.NewClient(log.Admin.Signers[0]), nil, Options{}).AddShard(fakecluster.Shard, readCachedChunk)
 	return shard, func() uint64 {
 		page := &api.Page{FirstPosition: position, RecordCount: 1, Records: log.EncodePage(position, position)}
-		shard.PublishPages(permissiveState{}, []*api.Page{page}, log.GetBatch(position, position).GetRecords())
+		shard.PublishPages(permissiveState{}, []subscriber.RelayedPage{{Page: page}}, log.GetBatch(position, position).GetRecords())
 		return position
 	}
 }

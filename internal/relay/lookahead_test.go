@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
@@ -44,7 +45,7 @@ func TestRelayThatIsFarBehindEnforcesLaterRestrictionsAndKeepsServing(t *testing
 	defer cancel()
 	publishRecord := func(position uint64) {
 		page := &api.Page{FirstPosition: position, RecordCount: 1, Records: log.EncodePage(position, position)}
-		shard.PublishPages(permissiveState{}, []*api.Page{page}, log.GetBatch(position, position).GetRecords())
+		shard.PublishPages(permissiveState{}, []subscriber.RelayedPage{{Page: page}}, log.GetBatch(position, position).GetRecords())
 	}
 	readPage := func(position uint64) error {
 		conn := testutil.Must(transport.Dial(ctx, logClient.GetCertificate(), transport.Target{Address: listener.Addr().String(), Unauthenticated: true}, transport.ProtocolTail))

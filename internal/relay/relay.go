@@ -239,7 +239,7 @@ func (s *RelayedShard) DropContent() {
 }
 
 // PublishPages implements subscriber.Relay.
-func (s *RelayedShard) PublishPages(state subscriber.ReaderState, pages []*api.Page, records []verifier.Record) {
+func (s *RelayedShard) PublishPages(state subscriber.ReaderState, pages []subscriber.RelayedPage, records []verifier.Record) {
 	s.readers.state.Store(&state)
 	hasTombstone := false
 	for index := range records {
@@ -260,7 +260,11 @@ func (s *RelayedShard) PublishPages(state subscriber.ReaderState, pages []*api.P
 		s.feed.DropPages()
 	} else {
 		for _, page := range pages {
-			s.feed.PublishPage(page, hasTombstone)
+			if page.Compressed != nil {
+				s.feed.PublishCompressedPage(page.Page, page.Compressed, hasTombstone)
+			} else {
+				s.feed.PublishPage(page.Page, hasTombstone)
+			}
 		}
 	}
 	if head, err := proof.ParseHead(pages[len(pages)-1].GetHead()); err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/subscriber"
 	"github.com/ridgeway-exchange/chainlog/internal/relay"
 	"github.com/ridgeway-exchange/chainlog/internal/staleness"
 	"github.com/ridgeway-exchange/chainlog/proof"
@@ -29,6 +30,8 @@ type Cluster struct {
 	Relays   []string
 	// Relayed, if not nil, passes the pages and chunks on to other consumers.
 	Relayed *relay.RelayedShard
+	// Pacer, if not nil, lets the streams take frequent pages in rounds.
+	Pacer *subscriber.Pacer
 	// Staleness, if not nil, receives each confirmed head.
 	Staleness *staleness.Tracker
 	// OnAlarm receives evidence of misbehavior. isLogged tells whether the Client has logged it.
@@ -176,6 +179,7 @@ func (c *Cluster) OpenStream(ctx context.Context, options StreamOptions) (Stream
 		}
 		consumerOptions.Start = checkpoint.Verifier
 	}
+	ctx = subscriber.WithTuning(ctx, subscriber.Tuning{Pacer: c.Pacer, ReusesRecords: true})
 	consumer, err := c.Client.NewConsumer(c.Relayed.AttachTo(ctx), c.Shard, consumerOptions)
 	if err != nil {
 		return nil, err

@@ -24,8 +24,8 @@ func TestAnySufficientFragmentsRebuildThePage(t *testing.T) {
 				t.Fatalf("after fragment %d, IsComplete = %t", index, assembly.IsComplete())
 			}
 		}
-		if actual, err := assembly.DecodeRecords(); err != nil || !bytes.Equal(actual, expected) {
-			t.Fatalf("DecodeRecords gave %d bytes and error %v, expected the %d encoded bytes", len(actual), err, len(expected))
+		if actual := testutil.Must(assembly.DecodeRecords()).Bytes; !bytes.Equal(actual, expected) {
+			t.Fatalf("DecodeRecords gave %d bytes, expected the %d encoded bytes", len(actual), len(expected))
 		}
 	})
 }
@@ -54,4 +54,15 @@ func TestHashCoversEveryByteOfEveryPiece(t *testing.T) {
 			data[index] = 0
 		}
 	}
+}
+
+func TestBufferReturnsToTheSizeClassThatItCameFrom(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		length := rapid.IntRange(0, 2*maxPageBytes).Draw(t, "length")
+		index, capacity := getSizeClass(length)
+		releasedIndex, _ := getSizeClass(capacity)
+		if nextIndex, _ := getSizeClass(capacity + 1); capacity < length || capacity > max(8, length+length/4) || releasedIndex != index || nextIndex != index+1 {
+			t.Fatalf("class %d has capacity %d, which belongs to class %d and precedes class %d", index, capacity, releasedIndex, nextIndex)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -97,6 +98,13 @@ func (f *Feed) PublishPage(message *api.Page, hasTombstone bool) {
 	f.addPage(newPage(message), hasTombstone)
 }
 
+// PublishCompressedPage is PublishPage for a page from the stripes, whose message has no records. The feed releases records.
+func (f *Feed) PublishCompressedPage(message *api.Page, records *code.CompressedRecords, hasTombstone bool) {
+	added := newPage(message)
+	added.compressed, added.byteCount, added.isStriped = records, added.byteCount+records.ByteCount, true
+	f.addPage(added, hasTombstone)
+}
+
 // addPage starts the run afresh if added does not continue it.
 func (f *Feed) addPage(added *page, hasTombstone bool) {
 	f.mutex.Lock()
@@ -135,6 +143,7 @@ func (f *Feed) DropPages() { f.dropPagesBefore(time.Now().Add(time.Hour)) }
 
 func (f *Feed) dropOldestLocked() {
 	f.pageBytes -= f.pages[0].byteCount
+	f.pages[0].compressed.Release()
 	f.pages[0], f.pages = nil, f.pages[1:]
 }
 
@@ -167,7 +176,7 @@ func (f *Feed) listPages(from uint64, maxBytes int) (pages []*page) {
 // readPages returns at least one page, starting at position from, which is at most the feed's
 // position. Kept pages up to staleThrough are not used, because they may predate a tombstone.
 func (f *Feed) readPages(ctx context.Context, from, staleThrough uint64) ([]*page, error) {
-	pages, to := f.listPages(from, maxWriteBytes), f.getCounters().position
+	pages, to := decompressPages(f.listPages(from, maxWriteBytes)), f.getCounters().position
 	switch {
 	case from <= staleThrough:
 		to = staleThrough

@@ -4,13 +4,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 )
 
 // page is a run of records under a head.
 type page struct {
-	message     *api.Page
+	message *api.Page
+	// compressed, if set, replaces the records of message.
+	compressed  *code.CompressedRecords
 	first, last uint64
 	byteCount   int
 	createdAt   time.Time
@@ -26,6 +29,21 @@ func newPage(message *api.Page) *page {
 		message: message, first: message.FirstPosition, last: transport.GetLastPosition(message), createdAt: time.Now(),
 		byteCount: len(message.Records) + len(message.Head) + fieldBytes*(1+len(message.ConsistencyProof)),
 	}
+}
+
+// decompressPages replaces the compressed ones among pages. It returns none if the feed has dropped one meanwhile.
+func decompressPages(pages []*page) []*page {
+	for index, kept := range pages {
+		if kept.compressed == nil {
+			continue
+		}
+		records := kept.compressed.Decompress()
+		if records == nil {
+			return nil
+		}
+		pages[index] = newPage(transport.CopyPage(kept.message, kept.first, records))
+	}
+	return pages
 }
 
 // frameEncoder has the buffers of one write. Keeping each page's frames would triple a feed's memory,

@@ -31,7 +31,7 @@ func TestRedirectedRelayIsJudgedByAHeadThatArrivesAfterItsStreamStarts(t *testin
 				s.stream.Store(stream)
 				go s.replaceLaggingSources()
 				synctest.Wait()
-				s.queue.addPage(Page{&api.Page{FirstPosition: 1, RecordCount: test.recordCount}, &stream.sender})
+				s.queue.addPage(Page{Page: &api.Page{FirstPosition: 1, RecordCount: test.recordCount}, sender: &stream.sender})
 				if test.isVerificationSlow {
 					wait.Sleep(s.ctx, 2*minLagWindow)
 				}

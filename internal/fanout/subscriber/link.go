@@ -13,9 +13,14 @@ type parentLink struct {
 	node *treeNode
 }
 
-// isPaused reports that node's stripe is of no use: the queue cannot hold the live pages, and no child needs them.
+// isPaused reports that node's stripe is of no use: no child needs it, and it is a paused spare, or the queue cannot hold the live pages.
 func (r *stripeReceiver) isPaused(node *treeNode) bool {
-	return r.isBehind.Load() && !node.buffer.HasChildren()
+	return (r.isQueueAtLimit.Load() || r.isPausedSpare(int(node.stripeIndex.Load()))) && !node.buffer.HasChildren()
+}
+
+// isPausedSpare takes the parity stripes for the spare ones, since the others rebuild a page without arithmetic.
+func (r *stripeReceiver) isPausedSpare(stripeIndex int) bool {
+	return r.areSparesPaused.Load() && int64(stripeIndex) >= r.neededLinkCount.Load()
 }
 
 // getNextPosition returns the position from which node needs its stripe.

@@ -6,16 +6,17 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
-	// maxBatchBytes is about the most that is taken at once, and stops a stream of pages until then. Pages that
-	// queue up are verified as one batch, so a consumer that falls behind becomes more efficient.
-	maxBatchBytes = 1 << 20
-	// maxQueuedBytes bounds the pages from stripes, which never wait for the consumer. Further ones are dropped, and
+	// fullQueueBytes of ready pages stop a stream of pages, and end a pause between rounds.
+	fullQueueBytes = 1 << 20
+	// maxTakenBytes is about the most that TakePages returns. Pages that queue up are verified as one
+	// batch, so a consumer that falls behind becomes more efficient.
+	maxTakenBytes = 1 << 20
+	// maxQueuedBytes bounds the compressed pages from stripes, which never wait for the consumer. Further ones are dropped, and
 	// repaired later. A consumer that catches up keeps them, so that its stream need only fill the gap (journal/decisions/catch-up.md).
 	maxQueuedBytes = 512 << 20
 )
@@ -27,23 +28,11 @@ type sender struct {
 	fail context.CancelCauseFunc
 }
 
-// Page is a page that awaits verification.
-type Page struct {
-	*api.Page
-	sender *sender
-}
-
-// GetConnection returns a comparable value that identifies the connection on which p arrived.
-func (p Page) GetConnection() any { return p.sender }
-
-func (p Page) countBytes() int {
-	const overheadBytes = 256
-	return overheadBytes + len(p.Records) + len(p.Head) + overheadBytes*len(p.ConsistencyProof)
-}
-
 // pageQueue puts the pages of all connections in order. The zero value is at position 0.
 type pageQueue struct {
 	hasPages, hasSpace wait.Event
+	// becameFull may be nil.
+	becameFull *wait.Event
 
 	mutex sync.Mutex
 	// ready continues the taken pages. early has those after a gap, by first position.
@@ -86,6 +75,8 @@ func (q *pageQueue) addPage(added Page) (isContiguous bool) {
 	if queuedBytes < maxQueuedBytes {
 		index, _ := slices.BinarySearchFunc(q.early, added, func(a, b Page) int { return cmp.Compare(a.FirstPosition, b.FirstPosition) })
 		q.early, q.earlyBytes = slices.Insert(q.early, index, added), q.earlyBytes+added.countBytes()
+	} else {
+		added.releaseFragments()
 	}
 	count := 0
 	for ; count < len(q.early) && q.early[count].FirstPosition <= q.position+1; count++ {
@@ -99,38 +90,48 @@ func (q *pageQueue) addPage(added Page) (isContiguous bool) {
 // appendReady adds the records of next that are new.
 func (q *pageQueue) appendReady(next Page) {
 	if transport.GetLastPosition(next.Page) <= q.position {
+		next.releaseFragments()
 		return
 	}
-	// A page that cannot be trimmed fails its verification, which names the sender.
-	if trimmed, err := transport.TrimPage(next.Page, q.position+1); err == nil {
-		next.Page = trimmed
-	}
+	next = next.trimBefore(q.position + 1)
 	copy(q.earlierPositions[:], q.earlierPositions[1:])
 	q.earlierPositions[maxChildLag-1] = q.position
 	q.ready, q.readyBytes, q.position = append(q.ready, next), q.readyBytes+next.countBytes(), transport.GetLastPosition(next.Page)
-	if q.isFull = q.readyBytes >= maxBatchBytes; q.isFull {
-		q.fullCount++
+	if q.isFull = q.readyBytes >= fullQueueBytes; q.isFull {
+		if q.fullCount++; q.becameFull != nil {
+			q.becameFull.Fire()
+		}
 	}
 	q.hasPages.Fire()
 }
 
-func (q *pageQueue) takeReady() (pages []Page) {
+func (q *pageQueue) hasReadyPages() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count, byteCount := 0, 0
-	for ; count < len(q.ready) && byteCount < maxBatchBytes; count++ {
-		byteCount += q.ready[count].countBytes()
-	}
-	pages, q.readyBytes = slices.Clone(q.ready[:count]), q.readyBytes-byteCount
-	q.ready, q.isFull = slices.Delete(q.ready, 0, count), q.readyBytes >= maxBatchBytes
-	q.hasSpace.Fire()
-	return pages
+	return len(q.ready) > 0
 }
 
-// discardAfter drops every page, and expects the one after position.
-func (q *pageQueue) discardAfter(position uint64) {
+// takeNext removes the first ready page.
+func (q *pageQueue) takeNext() (page Page, isFound bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if len(q.ready) == 0 {
+		return Page{}, false
+	}
+	page, q.ready[0], q.ready = q.ready[0], Page{}, q.ready[1:]
+	q.readyBytes -= page.countBytes()
+	if q.isFull = q.readyBytes >= fullQueueBytes; !q.isFull {
+		q.hasSpace.Fire()
+	}
+	return page, true
+}
+
+// rewind removes and returns every page, and expects the one after position.
+func (q *pageQueue) rewind(position uint64) []Page {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	pages := slices.Concat(q.ready, q.early)
 	q.ready, q.early, q.readyBytes, q.earlyBytes, q.position, q.isFull = nil, nil, 0, 0, position, false
 	q.hasSpace.Fire()
+	return pages
 }

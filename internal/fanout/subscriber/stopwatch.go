@@ -21,6 +21,12 @@ func (w *stopwatch) setRunning(isRunning bool) {
 	}
 }
 
+func (w *stopwatch) addDuration(duration time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.total += duration
+}
+
 // getTotal includes the current interval, so that a long one does not look like idleness.
 func (w *stopwatch) getTotal() time.Duration {
 	w.mutex.Lock()

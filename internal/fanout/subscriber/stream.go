@@ -70,10 +70,13 @@ func (s *pageStream) readFrames(ctx context.Context, source Source, request *api
 	s.isConnected.Store(true)
 	s.options.Logger.Debug("connected to a source", "shard", s.options.Shard, "source", source.Name, "position", request.FromPosition-1)
 	s.goroutines.Go(func() { s.fail(s.sendModes(ctx, request.ReceivesStripes)) })
-	for err == nil && s.queue.hasSpace.WaitUntil(ctx, func() bool { return !s.queue.getState().isFull }) {
-		err = s.readFrame()
-	}
-	return err
+	hasSpace := func() bool { return !s.queue.getState().isFull }
+	return s.runReadLoop(s.conn, hasSpace, func(mayWait func() bool) (err error) {
+		for err == nil && (!mayWait() || s.queue.hasSpace.WaitUntil(ctx, hasSpace)) {
+			err = s.readFrame()
+		}
+		return err
+	})
 }
 
 // sendModes tells the source each time that the stripes start or stop to deliver.
@@ -136,7 +139,7 @@ func (s *pageStream) handlePage(payload []byte) error {
 	if expected != 0 {
 		s.nextPosition.CompareAndSwap(expected, transport.GetLastPosition(page)+1)
 	}
-	s.queue.addPage(Page{page, &s.sender})
+	s.queue.addPage(Page{Page: page, sender: &s.sender})
 	return nil
 }
 

@@ -34,10 +34,15 @@ func TrimPage(page *api.Page, from uint64) (*api.Page, error) {
 		return page, nil
 	}
 	records, err := entry.SkipRecords(page.Records, int(from-page.FirstPosition))
+	return CopyPage(page, from, records), err
+}
+
+// CopyPage returns a page with the last position, the head and the proof of page, whose records start at position from.
+func CopyPage(page *api.Page, from uint64, records []byte) *api.Page {
 	return &api.Page{
 		FirstPosition: from, RecordCount: uint32(GetLastPosition(page) - from + 1), Records: records,
 		Head: page.Head, ConsistencyProof: page.ConsistencyProof, RegistryPosition: page.RegistryPosition,
-	}, err
+	}
 }
 
 // WriteFrames sends encoded frames in one call of Write.

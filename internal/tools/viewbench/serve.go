@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,10 +88,13 @@ func (s *source) encodeFrames(registryPosition uint64) {
 func (s *source) serveTail(ctx context.Context, conn *transport.Conn, request *api.TailRequest, nodeIndex int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var isPaused atomic.Bool
 	go func() {
 		defer cancel()
-		for err := error(nil); err == nil; {
-			_, _, err = conn.ReadFrame()
+		for frameType, payload, err := conn.ReadFrame(); err == nil; frameType, payload, err = conn.ReadFrame() {
+			if demand := new(api.StripeDemand); frameType == transport.FrameStripeDemand && transport.DecodeFrame(payload, demand) == nil {
+				isPaused.Store(demand.IsPaused)
+			}
 		}
 	}()
 	switch {
@@ -102,6 +106,9 @@ func (s *source) serveTail(ctx context.Context, conn *transport.Conn, request *a
 	case request.TreeId != 0:
 		stripe := int(request.TreeId - 1)
 		return s.serveGroups(ctx, conn, stripe, request.FromPosition, func(index int) error {
+			if isPaused.Load() {
+				return nil
+			}
 			_, err := conn.Write(s.frames[index][stripe])
 			return err
 		})

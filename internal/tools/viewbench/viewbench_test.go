@@ -34,11 +34,19 @@ func runCommand(t *testing.T, arguments ...string) []byte {
 
 func TestViewReportsEachPhaseOfAGeneratedLog(t *testing.T) {
 	directory := t.TempDir()
-	runCommand(t, "generate", "-directory", directory, "-keys", "1000", "-groups", "6", "-epcis")
+	runCommand(t, "generate", "-directory", directory, "-keys", "1000", "-groups", "40", "-group-events", "30", "-epcis")
 	startSource(t, directory)
-	output := runCommand(t, "view", "-directory", directory, "-shared-memory", t.TempDir(), "-phases", "live:3,backlog400:3", "-digest")
+	runView := func(phases string) []byte {
+		return runCommand(t, "view", "-directory", directory, "-shared-memory", t.TempDir(), "-phases", phases, "-interval", "1ms", "-digest")
+	}
+	output := runView("live:37,backlog400:3")
 	if expected := regexp.MustCompile(`(?s)live +us/event .* delay p50 .*backlog400 +us/event .*memory +rows 1000 .*digest`); !expected.Match(output) {
 		t.Errorf("output is %q, expected a match of %s", output, expected)
+	}
+	// The frequent groups above were taken in rounds.
+	digest := regexp.MustCompile(`digest.*`)
+	if actual, expected := string(digest.Find(output)), string(digest.Find(runView("backlog1:40"))); actual != expected {
+		t.Errorf("rounds give %q, and single groups %q", actual, expected)
 	}
 }
 
