@@ -186,9 +186,16 @@ type stream struct {
 	shard    *Source
 	mutex    sync.Mutex
 	verifier *verifier.Verifier
+	// returnedEvents has the Data of the entries with events that ReadRecords returned last.
+	returnedEvents [][]byte
 }
 
 func (s *stream) ReadRecords(ctx context.Context) ([]client.Record, error) {
+	// A Cluster reuses this memory, so a test must notice a reference to it.
+	for _, data := range s.returnedEvents {
+		clear(data)
+	}
+	s.returnedEvents = nil
 	log := s.shard.Log
 	for {
 		s.shard.mutex.Lock()
@@ -208,12 +215,19 @@ func (s *stream) ReadRecords(ctx context.Context) ([]client.Record, error) {
 func (s *stream) applyRecords(records []entry.Record) []client.Record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	records = slices.Clone(records)
+	for index := range records {
+		records[index].Data = slices.Clone(records[index].Data)
+	}
 	prepared := verifier.PrepareRecords(s.shard.Log.ID, records)
 	verified := make([]client.Record, len(records))
 	for index, record := range records {
 		verdict := s.verifier.Apply(&prepared[index], record.Timestamp)
 		verified[index] = client.Record{Record: record, ChainHash: verdict.ChainHash, Entry: &prepared[index].Entry, Subject: verdict.Subject, Issuers: verdict.Issuers, Rejected: verdict.Err}
 		verified[index].LacksHoldPermission = verdict.LacksHoldPermission
+		if prepared[index].Entry.Kind == entry.KindEvents {
+			s.returnedEvents = append(s.returnedEvents, record.Data)
+		}
 	}
 	return verified
 }
