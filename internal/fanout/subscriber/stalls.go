@@ -3,6 +3,7 @@ package subscriber
 import (
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/internal/fanout/code"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
@@ -13,9 +14,9 @@ const (
 	repairCheckCount = 12
 	// maxCheckDelay is the lateness from which a check shows that the process could not run, and so could not forward.
 	maxCheckDelay = 10 * time.Millisecond
-	// The spare stripes resume if a page stays incomplete for spareCheckCount checks, and then continue for spareDuration.
+	// The spare stripes resume if another stripe or a page is late by spareCheckCount checks, and continue until spareDuration after that.
 	spareCheckCount = 4
-	spareDuration   = 10 * time.Second
+	spareDuration   = time.Second
 )
 
 // monitorStripes checks the stripes while they carry pages, or should.
@@ -49,6 +50,9 @@ func (r *stripeReceiver) updateSpares(policy *sparePolicy) {
 	completedPosition := r.completedPosition.Load()
 	if r.isDelivering.Load() {
 		completedPosition = r.queue.getState().position
+	}
+	for index := range min(r.neededLinkCount.Load(), code.MaxFragmentCount) {
+		completedPosition = min(completedPosition, r.stripePositions[index].Load())
 	}
 	isBehind := r.IsBehind()
 	r.isBehind.Store(isBehind)
