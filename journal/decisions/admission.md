@@ -67,7 +67,9 @@ No live append failed. The last two rows precede the restart for resent entries,
 - With saturated disks, the neighbor's p99 was 3.1 to 3.3 times its normal value in 4 of 42 simulated runs. That is [rarer now](../bugs/loosened-simulation-checks-hid-three-faults.md).
 - Snapshots and served catch-up reads do not yield, and a replica does not recognize a copy of an entry that another connection has queued.
 
-## Open: jitter counts as a queue
+## Jitter counted as a queue
+
+[An allowance for stalls](overload.md) has since replaced the minimum rate below.
 
 On a saturated machine, one conditional writer of `TestCheckerCatchesTwoSavesWithOneCondition` saved nothing for two minutes, while its replica reported an overload at 133 events/s.
 The window's formula gives such a rate. If a cause other than the queue makes the delay D exceed `baseDelay + target/2`, the rate settles at `reservedBytes / (D - baseDelay - target/2)`:

@@ -36,6 +36,8 @@ for two and to 21 in the last. A second, noisier pair had 78 and 77. Without a l
 
 ## Overload is not fixed
 
+[A later change](../decisions/overload.md) addresses this.
+
 With one node killed and another stopped half of the time, at 14,000 events/s on two cores, a second's ack p99 was still 6.6 s five seconds after the return at 8709d7a4, and 3.1 s with the new code (one run each).
 With 20,000 events/s offered to three nodes on one core, which carry about 10,000, the new code committed 1,800 to 11,400 in a second. The metrics showed two causes:
 

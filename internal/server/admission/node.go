@@ -4,6 +4,7 @@
 // One signal drives all decisions: the delay from an entry's admission to its apply, above its recent minimum.
 //
 //	window      sizes the bytes in flight from that delay and the commit rate
+//	jitterMeter tells the stalls in that delay from a queue
 //	Queue       divides the window between grants and their sources
 //	Credit      tells a writer how much to send, so that the rest waits in the writer
 //	Node        divides the node between its shards, and slows background work
@@ -14,6 +15,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -37,11 +39,15 @@ func ComputeCost(byteCount, eventCount int) int64 {
 
 // Node is the state that the queues of one node share. The zero value is ready, and safe for concurrent use.
 type Node struct {
-	// mutex guards all fields. It is taken after the lock of a Queue.
+	// committedBytes counts all applied entries.
+	committedBytes atomic.Int64
+
+	// mutex guards the fields below. It is taken after the lock of a Queue.
 	mutex             sync.Mutex
 	intervalStart     time.Time
 	current, previous nodeLoad
 	commitRate        float64
+	jitterMeter       jitterMeter
 	// backgroundTime is when the background work so far would have ended at the rate of its floor.
 	backgroundTime time.Time
 }
@@ -63,6 +69,7 @@ func (n *Node) lockAt(now time.Time) {
 	n.mutex.Lock()
 	if elapsed := now.Sub(n.intervalStart); elapsed >= nodeInterval {
 		n.commitRate = float64(n.current.committedBytes) / elapsed.Seconds()
+		n.jitterMeter.endInterval()
 		if n.intervalStart, n.previous, n.current = now, n.current, (nodeLoad{}); elapsed >= 2*nodeInterval {
 			n.previous = nodeLoad{}
 		}
@@ -73,29 +80,31 @@ func (n *Node) lockAt(now time.Time) {
 func (n *Node) recordCommit(now time.Time, byteCount int64) {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
+	n.jitterMeter.endGroup(now, n.committedBytes.Load(), n.commitRate)
 	n.current.committedBytes += byteCount
+	n.committedBytes.Add(byteCount)
 }
 
-func (n *Node) recordSample(now time.Time, isDelayed bool) {
+// recordSample counts the batch with ticket, which was applied at now, and returns the allowance for jitter.
+func (n *Node) recordSample(now time.Time, ticket Ticket, baseDelay time.Duration, isDelayed bool) time.Duration {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	if n.current.sampleCount++; isDelayed {
 		n.current.delayedCount++
 	}
+	n.jitterMeter.recordSample(now, ticket, baseDelay)
+	return n.jitterMeter.computeAllowance()
 }
 
 // recordBacklog counts a backlogged shard, which last called it at previousTime. It returns that shard's
-// equal share of the node's reserved bytes. The shard's rate settles at that share divided by excessDelay.
-func (n *Node) recordBacklog(now, previousTime time.Time, excessDelay time.Duration) int64 {
+// equal share of the node's reserved bytes.
+func (n *Node) recordBacklog(now, previousTime time.Time) int64 {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	if previousTime.Before(n.intervalStart) {
 		n.current.backloggedShardCount++
 	}
-	reservedBytes := max(n.commitRate*reservedDelay.Seconds(), minReservedBytes)
-	if n.commitRate < minBytesPerSecond {
-		reservedBytes = max(reservedBytes, minBytesPerSecond*min(excessDelay, maxExcessDelay).Seconds())
-	}
+	reservedBytes := max(n.commitRate*(reservedDelay+n.jitterMeter.computeAllowance()/reservedJitterRatio).Seconds(), minReservedBytes)
 	return int64(reservedBytes / float64(max(n.current.backloggedShardCount, n.previous.backloggedShardCount, 1)))
 }
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -19,9 +20,10 @@ const (
 	largeBatchBytes = 512 << 10
 	// maxBatchCount batches from backlogs fill the window.
 	maxBatchCount = 4
-	// minTurnBytes and maxTurnBytes bound the quantum of the round-robin between grants.
+	// minTurnBytes and maxTurnBytes bound a grant's turn. Each turn costs a request and
+	// a response with a proof, as much as several entries do, so turns are as long as maxRoundTime allows.
 	minTurnBytes = 4 << 10
-	maxTurnBytes = 128 << 10
+	maxTurnBytes = 64 << 10
 )
 
 // Charge is an entry's part of a Queue. The caller sets the exported fields.
@@ -45,6 +47,8 @@ type Item interface{ GetCharge() *Charge }
 type sourceAccount struct {
 	// pendingBytes counts the entries that wait or are in flight.
 	pendingBytes int64
+	// servedBytes is the Queue.fairBytes up to which the source has had its share.
+	servedBytes int64
 }
 
 // Source is a sequence of entries that keep their order, such as a connection. The zero value is ready.
@@ -61,12 +65,12 @@ type Source[T Item] struct {
 type flow[T Item] struct {
 	grantAccount
 	sources []*Source[T]
-	// deficitBytes is what remains of the flow's turn. It is negative after an entry that exceeded it.
-	deficitBytes int64
+	// servedBytes is the Queue.fairBytes at which the flow's next turn is due.
+	servedBytes int64
 }
 
 // Queue holds the entries that wait for one replica's window. Urgent entries go first, then those of interactive
-// sources, and then the backlogs, by deficit round-robin between grants. It is not safe for concurrent use.
+// sources, and then the backlogs, by start-time fair queueing between grants. It is not safe for concurrent use.
 type Queue[T Item] struct {
 	window              window
 	urgent, interactive []*Source[T]
@@ -75,7 +79,13 @@ type Queue[T Item] struct {
 	flows      map[uint64]*flow[T]
 	// bulkBytes is the part of inFlightBytes that came from backlogs.
 	waitingBytes, inFlightBytes, bulkBytes int64
-	usage                                  usageInterval
+	// pendingSourceCount counts the sources with pendingBytes.
+	pendingSourceCount int
+	// fairBytes is the servedBytes of the latest turn: what a flow would have received with a backlog at all times.
+	fairBytes int64
+	// turnBytes is what the first backlogged flow has received in its turn.
+	turnBytes int64
+	usage     usageInterval
 }
 
 // NewQueue returns the queue of one of node's shards.
@@ -98,8 +108,17 @@ func (q *Queue[T]) Enqueue(source *Source[T], items []T) {
 
 func (q *Queue[T]) addWaitingBytes(source *Source[T], items []T, sign int64) {
 	for _, item := range items {
-		source.pendingBytes += sign * item.GetCharge().Bytes
+		q.addPendingBytes(&source.sourceAccount, sign*item.GetCharge().Bytes)
 		q.waitingBytes += sign * item.GetCharge().Bytes
+	}
+}
+
+func (q *Queue[T]) addPendingBytes(account *sourceAccount, byteCount int64) {
+	if account.pendingBytes == 0 {
+		q.pendingSourceCount++
+	}
+	if account.pendingBytes += byteCount; account.pendingBytes == 0 {
+		q.pendingSourceCount--
 	}
 }
 
@@ -119,7 +138,10 @@ func computeInteractiveBytes(entryBytes int64) int64 {
 
 func (q *Queue[T]) isInteractive(source *Source[T]) bool {
 	first := source.waiting[0].GetCharge()
-	return source.pendingBytes <= computeInteractiveBytes(first.Bytes) && (first.IsUrgent || q.getFlow(first.Grant).interactiveBytes < maxGrantInteractiveBytes)
+	maxBytes := computeInteractiveBytes(first.Bytes)
+	// In an overload, some writers would otherwise keep their whole rate, at a request for each entry, and starve the rest.
+	isWithinShare := len(q.backlogged) == 0 || source.servedBytes-q.fairBytes < min(maxBytes, q.computeRoundShare())
+	return source.pendingBytes <= maxBytes && (first.IsUrgent || isWithinShare && q.getFlow(first.Grant).interactiveBytes < maxGrantInteractiveBytes)
 }
 
 // scheduleSource adds source, which is in no list, to the one for its first waiting entry. A backlog
@@ -134,7 +156,7 @@ func (q *Queue[T]) scheduleSource(source *Source[T], isBacklog bool) {
 	case isBacklog || !q.isInteractive(source):
 		target := q.getFlow(first.Grant)
 		if target.sources = append(target.sources, source); !target.isBacklogged {
-			q.backlogged, target.isBacklogged = append(q.backlogged, target), true
+			q.insertBacklog(target)
 		}
 	case first.IsUrgent:
 		q.urgent = append(q.urgent, source)
@@ -209,7 +231,7 @@ func (b *Batch[T]) isFull() bool { return b.ByteCount >= b.MaxBytes || b.EventCo
 func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 	q.advanceUsage(now)
 	batch.Items, batch.ByteCount, batch.EventCount, batch.PacingInterval = batch.Items[:0], 0, 0, 0
-	if batch.Ticket = (Ticket{admittedAt: now, releasedBytes: q.window.releasedBytes}); !q.IsWindowFull() {
+	if batch.Ticket = (Ticket{admittedAt: now, releasedBytes: q.window.releasedBytes, committedBytes: q.window.node.committedBytes.Load()}); !q.IsWindowFull() {
 		batch.Ticket.probeNumber = q.window.probeNumber
 	}
 	for len(q.urgent) > 0 && !batch.isFull() {
@@ -222,7 +244,7 @@ func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 		// The window holds two to four batches, so that the stages of the log overlap.
 		bulkLimit := max(size/maxBatchCount, min(q.window.getBatchedBytes()/2, largeBatchBytes), minTurnBytes)
 		for end := batch.ByteCount + bulkLimit; len(q.backlogged) > 0 && !q.IsWindowFull() && !batch.isFull() && batch.ByteCount < end; {
-			q.admitBulk(batch, min(max(size/int64(len(q.backlogged)), minTurnBytes), bulkLimit, maxTurnBytes))
+			q.admitBulk(batch, min(max(q.computeRoundShare(), minTurnBytes), maxTurnBytes), min(end-batch.ByteCount, q.countFreeBytes()))
 		}
 	}
 	if q.canAdmitBulk() && !batch.isFull() {
@@ -232,7 +254,7 @@ func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 		q.usage.recordBacklog(now)
 		q.window.recordBacklog(now)
 	}
-	batch.Ticket.inFlightBytes, batch.Ticket.bulkBytes = q.inFlightBytes, q.bulkBytes
+	batch.Ticket.inFlightBytes, batch.Ticket.bulkBytes, batch.Ticket.batchBytes = q.inFlightBytes, q.bulkBytes, batch.ByteCount
 }
 
 func popFront[T any](list *[]*T) *T {
@@ -248,22 +270,28 @@ func (q *Queue[T]) admitInteractive(source *Source[T], batch *Batch[T]) {
 	q.scheduleSource(source, false)
 }
 
-// admitBulk gives the first source of the first flow its turn.
-func (q *Queue[T]) admitBulk(batch *Batch[T], turnBytes int64) {
+// insertBacklog gives backlog, which is in no list, its turn after all flows that have received no more.
+func (q *Queue[T]) insertBacklog(backlog *flow[T]) {
+	backlog.isBacklogged, backlog.servedBytes = true, max(backlog.servedBytes, q.fairBytes)
+	index := sort.Search(len(q.backlogged), func(index int) bool { return q.backlogged[index].servedBytes > backlog.servedBytes })
+	q.backlogged = slices.Insert(q.backlogged, index, backlog)
+}
+
+// admitBulk continues the first flow's turn of turnBytes, with at most maxBytes of its first source.
+func (q *Queue[T]) admitBulk(batch *Batch[T], turnBytes, maxBytes int64) {
 	current := q.backlogged[0]
-	if current.deficitBytes <= 0 {
-		current.deficitBytes += turnBytes
+	source := popFront(&current.sources)
+	q.fairBytes = current.servedBytes
+	q.turnBytes += q.admitEntries(source, batch, min(turnBytes-q.turnBytes, maxBytes), true)
+	if q.scheduleSource(source, true); len(current.sources) > 0 && q.turnBytes < turnBytes {
+		return
 	}
-	if current.deficitBytes > 0 {
-		source := popFront(&current.sources)
-		current.deficitBytes -= q.admitEntries(source, batch, min(current.deficitBytes, q.countFreeBytes()), true)
-		q.scheduleSource(source, true)
-	}
-	if current.isBacklogged = len(current.sources) > 0; !current.isBacklogged {
-		popFront(&q.backlogged).deficitBytes = min(current.deficitBytes, 0)
-	} else if current.deficitBytes <= 0 {
-		popFront(&q.backlogged)
-		q.backlogged = append(q.backlogged, current)
+	popFront(&q.backlogged)
+	current.servedBytes, current.isBacklogged, q.turnBytes = current.servedBytes+q.turnBytes, false, 0
+	if len(current.sources) > 0 {
+		q.insertBacklog(current)
+	} else if len(q.backlogged) == 0 {
+		q.fairBytes = current.servedBytes
 	}
 }
 
@@ -281,6 +309,9 @@ func (q *Queue[T]) admitEntries(source *Source[T], batch *Batch[T], maxBytes int
 	batch.Items, source.waiting = append(batch.Items, source.waiting[:count]...), source.waiting[count:]
 	batch.ByteCount, q.waitingBytes = batch.ByteCount+byteCount, q.waitingBytes-byteCount
 	q.addInFlightBytes(usage, byteCount, isBulk)
+	if source.servedBytes = max(source.servedBytes, q.fairBytes) + byteCount; len(q.backlogged) == 0 {
+		source.servedBytes = 0
+	}
 	return byteCount
 }
 
@@ -306,6 +337,7 @@ func (q *Queue[T]) Release(charge *Charge) {
 // count as the usage of its grant, which it may have forged.
 func (q *Queue[T]) Reject(charge *Charge, ticket *Ticket) {
 	q.endFlight(charge)
+	ticket.batchBytes -= charge.Bytes
 	if ticket.inFlightBytes -= charge.Bytes; charge.isBulk {
 		ticket.bulkBytes -= charge.Bytes
 	}
@@ -313,12 +345,12 @@ func (q *Queue[T]) Reject(charge *Charge, ticket *Ticket) {
 
 func (q *Queue[T]) endFlight(charge *Charge) {
 	q.addInFlightBytes(charge.usage, -charge.Bytes, charge.isBulk)
-	charge.account.pendingBytes -= charge.Bytes
+	q.addPendingBytes(charge.account, -charge.Bytes)
 }
 
 // RecordSample takes the delay of the batch with ticket, whose last entry wasApplied or has failed. A failure counts
 // only if it was slow, as after a timeout. It then shrinks the window, which bounds the copies that writers resend.
-// It follows the Release of all entries that were applied together.
+// It follows the Release and RecordCommit of all entries that were applied together.
 func (q *Queue[T]) RecordSample(now time.Time, ticket Ticket, wasApplied bool) {
 	if wasApplied {
 		q.window.recordSample(now, ticket)

@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"fmt"
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -44,7 +44,11 @@ type bottleneck struct {
 	// batchTime is the server's time for a batch, whatever its size.
 	batchTime time.Duration
 	// maxJitter bounds a random further delay, which takes none of the server's time and keeps the order.
-	maxJitter      time.Duration
+	maxJitter time.Duration
+	// With maxStall, the server alternates between stalls and work, each for 40% to 100% of that time.
+	maxStall       time.Duration
+	isStalled      bool
+	phaseEnd       time.Time
 	random         *rand.Rand
 	lastEndTime    time.Time
 	uploads        []*upload
@@ -74,11 +78,29 @@ func (b *bottleneck) runFor(duration time.Duration) (utilization float64) {
 	for _, byteCount := range b.savedBytes {
 		utilization += byteCount / b.bytesPerSecond / duration.Seconds()
 	}
+	if b.maxStall > 0 {
+		// The server works for half of the time.
+		return 2 * utilization
+	}
 	return utilization
 }
 
+// addWork extends busyUntil by duration, and by the stalls that interrupt it.
+func (b *bottleneck) addWork(duration time.Duration) {
+	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0))
+	for b.maxStall > 0 && (b.isStalled || b.phaseEnd.Sub(b.busyUntil) < duration) {
+		if remaining := max(b.phaseEnd.Sub(b.busyUntil), 0); b.isStalled {
+			b.busyUntil = b.busyUntil.Add(remaining)
+		} else {
+			b.busyUntil, duration = b.busyUntil.Add(remaining), duration-remaining
+		}
+		b.isStalled, b.phaseEnd = !b.isStalled, cmp.Or(b.phaseEnd, b.now).Add(time.Duration(float64(b.maxStall)*(0.4+0.6*b.random.Float64())))
+	}
+	b.busyUntil = b.busyUntil.Add(duration)
+}
+
 func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
-	b.busyUntil = b.now.Add(max(b.busyUntil.Sub(b.now), 0) + b.batchTime + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
+	b.addWork(b.batchTime + time.Duration(float64(batch.ByteCount)/b.bytesPerSecond*float64(time.Second)))
 	endTime := b.busyUntil.Add(b.baseDelay).Round(time.Millisecond)
 	if b.maxJitter > 0 {
 		endTime = endTime.Add(max(time.Duration(b.random.Int64N(int64(b.maxJitter))).Round(time.Millisecond), b.lastEndTime.Sub(endTime)))
@@ -89,8 +111,15 @@ func (b *bottleneck) serveBatch(q *Queue[*Charge], batch Batch[*Charge]) {
 			q.Release(charge)
 			b.savedBytes[charge.Grant] += float64(charge.Bytes)
 		}
+		// Each node applies the entries of all replicas.
+		applied := map[*Node]bool{}
+		for _, u := range append([]*upload{{queue: q}}, b.uploads...) {
+			if !applied[u.queue.window.node] {
+				u.queue.RecordCommit(b.now, batch.ByteCount, b.now.UnixMicro())
+			}
+			applied[u.queue.window.node] = true
+		}
 		q.RecordSample(b.now, batch.Ticket, true)
-		q.RecordCommit(b.now, batch.ByteCount, b.now.UnixMicro())
 		b.maxDelay = max(b.maxDelay, b.now.Sub(batch.Ticket.admittedAt))
 	})
 }
@@ -113,13 +142,45 @@ func TestWindowFillsTheBottleneckWithAShortQueueAsItChanges(t *testing.T) {
 	}
 }
 
+func newUploadsOnReplicas(replicaCount int) (uploads []*upload) {
+	for grant := range uint64(replicaCount) {
+		uploads = append(uploads, &upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes, Grant: grant}})
+	}
+	return uploads
+}
+
+func TestBacklogsFillAStallingBottleneckWithABoundedQueue(t *testing.T) {
+	for seed := range uint64(3) {
+		for _, maxStall := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
+			for _, replicaCount := range []int{1, 3} {
+				b := newBottleneck(newUploadsOnReplicas(replicaCount)...)
+				b.maxStall, b.random = maxStall, rand.New(rand.NewPCG(1, seed))
+				b.runFor(probeInterval)
+				if utilization := b.runFor(10 * probeInterval); utilization < 0.95 || b.maxDelay > 2*TargetDelay+4*maxStall {
+					t.Errorf("with seed %d, %d replicas and stalls of %s, utilization is %.2f and the longest delay %s", seed, replicaCount, maxStall, utilization, b.maxDelay)
+				}
+			}
+		}
+	}
+}
+
+func TestSingleStallDoesNotRaiseTheTarget(t *testing.T) {
+	b := newBottleneck(newUploadsOnReplicas(1)...)
+	b.runFor(probeInterval + time.Second/2)
+	b.addWork(150 * time.Millisecond)
+	for range 10 {
+		if b.runFor(100 * time.Millisecond); b.uploads[0].queue.window.jitter != 0 {
+			t.Fatalf("the allowance for jitter is %s after one stall, expected 0", b.uploads[0].queue.window.jitter)
+		}
+	}
+}
+
 func TestBacklogKeepsAMinimumRateWithJitter(t *testing.T) {
-	for _, maxJitter := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
-		b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
+	for maxJitter, expected := range map[time.Duration]float64{80 * time.Millisecond: 4 << 20, 250 * time.Millisecond: 1 << 20} {
+		b := newBottleneck(newUploadsOnReplicas(1)...)
 		b.maxJitter, b.random = maxJitter, rand.New(rand.NewPCG(1, 1))
 		b.runFor(5 * probeInterval)
-		// Drains take the rest.
-		rate, expected := b.runFor(10*probeInterval)*b.bytesPerSecond, 0.5*minBytesPerSecond
+		rate := b.runFor(10*probeInterval) * b.bytesPerSecond
 		if t.Logf("with a jitter of %s, the rate is %.0f bytes per second", maxJitter, rate); rate < expected {
 			t.Errorf("expected at least %.0f", expected)
 		}
@@ -130,12 +191,9 @@ func TestBacklogFillsABottleneckWithJitter(t *testing.T) {
 	b := newBottleneck(&upload{queue: NewQueue[*Charge](&Node{}), template: Charge{Bytes: entryBytes}})
 	b.maxJitter, b.random = 80*time.Millisecond, rand.New(rand.NewPCG(1, 1))
 	b.runFor(5 * probeInterval)
-	var failure error
 	if utilization := b.runFor(10 * probeInterval); utilization < 0.85 {
-		failure = fmt.Errorf("the utilization is %.3f, expected at least 0.85", utilization)
+		t.Errorf("the utilization is %.3f, expected at least 0.85", utilization)
 	}
-	// The seed determines the utilization, so any change of it fails the test.
-	testutil.ExpectFailure(t, "the utilization is 0.077,", failure)
 }
 
 func TestFixedCostOfBatchesDoesNotFillTheBottleneck(t *testing.T) {
@@ -207,7 +265,7 @@ func TestInteractiveEntryPassesABacklogAndARevocationPassesBoth(t *testing.T) {
 func TestBackgroundWorkKeepsItsFloorOnlyWhileTheNodeIsCongested(t *testing.T) {
 	testutil.RunBubble(t, func(t *testing.T) {
 		var node Node
-		node.recordSample(time.Now(), true)
+		node.recordSample(time.Now(), Ticket{}, 0, true)
 		time.Sleep(nodeInterval)
 		for _, expected := range []time.Duration{time.Second/8 - TargetDelay, 0} {
 			startTime := time.Now()

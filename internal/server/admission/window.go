@@ -10,12 +10,10 @@ const (
 	TargetDelay = 20 * time.Millisecond
 	// reservedDelay is the part of TargetDelay for which each backlogged replica may use the node's whole commit rate.
 	reservedDelay = TargetDelay / 6
+	// Replicas measure different jitter, so one reservedJitterRatio-th of it is reserved too.
+	reservedJitterRatio = 8
 	// minReservedBytes applies to the backlogged shards of a node together.
 	minReservedBytes = 4 << 10
-	// Below a commit rate of minBytesPerSecond, a node tolerates up to maxExcessDelay beyond the target.
-	// Stalls of a CPU or a disk cause such delays, and no smaller window would shorten them.
-	minBytesPerSecond = 1 << 20
-	maxExcessDelay    = 250 * time.Millisecond
 	// A shard without a backlog for restartTime starts the next with initialWindowBytes, and multiplies
 	// the backlogs' part of that by slowStartGain in each round trip until a queue forms.
 	restartTime        = time.Second
@@ -37,13 +35,19 @@ type Ticket struct {
 	admittedAt time.Time
 	// inFlightBytes includes the batch, and bulkBytes is its part from backlogs. releasedBytes is that of the window.
 	inFlightBytes, bulkBytes, releasedBytes int64
+	// batchBytes is the size of the batch itself, and committedBytes is that of the Node.
+	batchBytes, committedBytes int64
 	// probeNumber is window.probeNumber if the window had drained, and otherwise 0.
 	probeNumber int
 }
 
+func (t Ticket) getDelay(now time.Time) time.Duration {
+	return max(now.Sub(t.admittedAt), time.Microsecond)
+}
+
 // window sizes the bytes that one replica of one shard has between admission and apply:
 //
-//	size = rate × (baseDelay + target/2) + reservedBytes
+//	size = rate × (baseDelay + target/2 + jitter) + reservedBytes
 //
 // The first term alone would shrink at any longer delay. The second is equal for all backlogged replicas and
 // shards of a bottleneck, so their rates converge without any message between them.
@@ -57,7 +61,9 @@ type window struct {
 	// delay is the latest sample. baseDelay is the recent minimum, and periodMinDelay that of the current period.
 	delay, baseDelay, periodMinDelay time.Duration
 	// drainedDelay is periodMinDelay at the end of the last drain, or 0 after a period without a backlog.
-	drainedDelay  time.Duration
+	drainedDelay time.Duration
+	// jitter is the node's allowance for it.
+	jitter        time.Duration
 	reservedBytes int64
 	// slowStartBytes is a lower bound of the size. It is 0 once a queue has formed.
 	slowStartBytes int64
@@ -71,8 +77,8 @@ type window struct {
 	probeNumber int
 }
 
-// getTargetDelay grows with the base delay, because the jitter of a path does.
-func (w *window) getTargetDelay() time.Duration { return max(TargetDelay, w.baseDelay) }
+// getTargetDelay includes twice the jitter. It grows with the base delay, because a longer path takes longer to correct its window.
+func (w *window) getTargetDelay() time.Duration { return max(TargetDelay, w.baseDelay) + 2*w.jitter }
 
 func (w *window) getSize() int64 {
 	return max(int64(w.rate*(w.baseDelay+w.getTargetDelay()/2).Seconds())+w.reservedBytes, w.slowStartBytes)
@@ -96,20 +102,22 @@ func (w *window) getBatchedBytes() int64 {
 // the target scales the size down at once, because the rate falls only when other traffic displaces this replica's.
 func (w *window) getLimits() (limitBytes, reservedBytes int64) {
 	if w.probeNumber > 0 {
-		return int64(w.rate * w.baseDelay.Seconds() * 2 / 3), 1
+		// A short path drains completely. A probe's own bytes would give the shard with the larger window the longer base delay.
+		keptDelay := min(max(w.baseDelay-TargetDelay/2, 0), w.baseDelay*2/3) + w.jitter/3
+		return int64(w.rate * keptDelay.Seconds()), 1
 	}
 	maxDelay := w.baseDelay + w.getTargetDelay()
 	return int64(float64(w.getSize()) * (maxDelay.Seconds() / max(w.delay, maxDelay).Seconds())), w.reservedBytes
 }
 
 func (w *window) recordBacklog(now time.Time) {
-	w.reservedBytes = w.node.recordBacklog(now, w.backloggedAt, w.delay-w.baseDelay-w.getTargetDelay()/2)
+	w.reservedBytes = w.node.recordBacklog(now, w.backloggedAt)
 	w.backloggedAt = now
 }
 
 // recordSample takes the delay of a batch that has left the window.
 func (w *window) recordSample(now time.Time, ticket Ticket) {
-	w.delay = max(now.Sub(ticket.admittedAt), time.Microsecond)
+	w.delay = ticket.getDelay(now)
 	w.periodMinDelay = min(cmp.Or(w.periodMinDelay, w.delay), w.delay)
 	if w.baseDelay = min(cmp.Or(w.baseDelay, w.delay), w.delay); w.probeNumber > 0 && ticket.probeNumber == w.probeNumber {
 		// A longer delay may be the rest of another replica's queue.
@@ -118,7 +126,7 @@ func (w *window) recordSample(now time.Time, ticket Ticket) {
 			w.baseDelay, w.drainedDelay, w.probeNumber = min(w.periodMinDelay, max(w.drainedDelay, w.baseDelay)), w.periodMinDelay, 0
 		}
 	}
-	w.node.recordSample(now, w.delay-w.baseDelay > w.getTargetDelay())
+	w.jitter = w.node.recordSample(now, ticket, w.baseDelay, w.delay-w.baseDelay > w.getTargetDelay())
 	hasBacklog, hasQueue := now.Sub(w.backloggedAt) <= restartTime+w.delay, w.delay-w.baseDelay > w.getTargetDelay()/2
 	switch {
 	case !hasBacklog:
@@ -130,9 +138,9 @@ func (w *window) recordSample(now time.Time, ticket Ticket) {
 		w.slowStartBytes = max(w.slowStartBytes, ticket.inFlightBytes+(slowStartGain-1)*ticket.bulkBytes)
 		w.rate = max(w.rate, float64(ticket.inFlightBytes)/w.delay.Seconds())
 	}
-	sample, timeConstant := float64(w.releasedBytes-ticket.releasedBytes)/w.delay.Seconds(), rateDecayTime
+	sample, timeConstant := float64(w.releasedBytes-ticket.releasedBytes)/w.delay.Seconds(), rateDecayTime+2*w.jitter
 	if sample > w.rate {
-		timeConstant = w.baseDelay + TargetDelay
+		timeConstant = w.baseDelay + TargetDelay + 2*w.jitter
 	} else if hasBacklog && !hasQueue {
 		// The window was not full, as in a drain or at the start of a distant writer's burst.
 		return

@@ -1,0 +1,59 @@
+# Overload costs only the excess
+
+## Problem
+
+Beyond its capacity, or with one node down and one slow, a shard saved a fraction of what it could, and [stayed seconds behind](../measurements/slow-and-returning-replicas.md#overload-is-not-fixed).
+Three nodes on one core committed 33,000 entries a second for 12 writers, and 10,000 for 600. The metrics and a profile showed four causes:
+
+1. [Admission](admission.md) took jitter for a queue, and shrank its window to 36–400 KiB beside megabytes of waiting entries.
+2. A backlog's turn was 4 KiB, so every three entries cost a request, and a response with a proof. Those took 40% of a node's CPU.
+3. A writer with few pending entries always passed the backlogs. Some writers so kept their whole rate, at a request for each entry, and the others got the rest.
+4. The least credit was 23 entries, whatever the number of writers. That was over a second of queue, so entries were refused and resent, and their Writers reconnected.
+
+## Decision
+
+| Rule | Where |
+|---|---|
+| A batch's stall is the part of its delay that the bytes committed meanwhile do not explain. Windows allow for a node's recurring stalls. | `admission/jitter.go` |
+| All credits together are half a second of the replica's rate, and a turn is a whole credit. | `computeRoundShare` |
+| A source passes the backlogs only while it has had no more than they. Turns are ordered by start-time fair queueing, so a busy live writer waits for no round of uploads. | `isInteractive`, `insertBacklog` |
+| An entry is refused after 2 s, not 1, so that the credits of a rate that has just fallen cause no resends. | `maxQueueDelay` |
+| A Writer holds entries back for a larger request only if its typical latency shows a queue, and not after one late receipt. | `pipeline.getNextAction` |
+
+The minimum rate of 1 MiB/s and its two constants are gone.
+
+Each row adds to the previous ones. Figures are thousands of receipts a second during an overload of 6 s by 600 writers, in single runs on a busy machine, without the first second.
+
+| Change | Three nodes on one core | One core each; one node down and one slow |
+|---|---|---|
+| None | 8 to 13 | 15 to 18 |
+| The allowance for stalls | 8 to 15 | 21 to 28 |
+| Long turns | 9 to 15 | 26 to 29 |
+| No passing beyond the share; from here on, the warmup and the load are higher | 14 to 24 | 21 to 39 |
+| Credit by the number of writers | 12 to 21, with a fifth of the refusals | 14 to 37 |
+| A quicker estimate of stalls, and the 2 s | 25 to 28 | 26 to 34 |
+
+[The measurement](../measurements/overload.md) compares the result with the release on a quiet machine.
+
+## Estimates of jitter that failed
+
+The model has a bottleneck that stalls, or adds up to 80 ms to each batch in order. The whole-path simulation has slow disks, whose group commits look much like the latter.
+
+| Estimate | Model | Slow disks |
+|---|---|---|
+| The mean delay above the least of 200 ms, times 3 | The window's own oscillation counted, so delays grew to 2 s and one replica took everything | Not run |
+| The longest gap between commits, less the time of the next commit's bytes | Utilization 0.96 | A group commit is applied in parts, so its gap counted: a live p99 of 280 ms, against 50 |
+| That, with the parts joined, or less the standing queue | 0.3 to 0.9; 0.5 to 0.8 | 54 ms; 100 ms |
+| The unexplained part of each batch's delay, with half of the bytes in flight as proof of the capacity | 0.92 | Bursts overstated the capacity: a neighbor's p99 of up to 500 ms, against 90 |
+| That, with only a batch's own bytes as proof | 0.74: a rate that the window limits explains every delay | As without an allowance; 96 to 121 ms with bursts |
+| That, with a capacity of at least 1.05 times the rate. Chosen | 0.90, against 0.08 before | The same; 99 to 125 ms with bursts |
+
+The cost is a longer queue where machines stall. With stalls of 15 ms in the simulation, the live p99 during an upload is about 90 ms, against 70 before and 42 without the upload.
+
+## Other findings
+
+- A wrong guess: the shards' equal shares were robust. With the bottleneck's rate changed by 1 to 13%, one of two shards got 0.35 to 0.86. A drain kept two thirds of the
+  window, so the larger window measured the longer base delay. A short path now drains completely, which gives 0.47 to 0.62.
+- Letting a flow that is within its share go to the front of the round-robin starved the rest of 1,500 writers for 11 s, since everybody did so.
+- Turns of 64 KiB for any number of writers made a round take 9 s, in which each writer queued another such turn.
+- Without the Writer's rule for larger requests, three nodes on one core saved 15,000 to 22,000 a second against 25,000 to 28,000, in one run each, so it stays.
