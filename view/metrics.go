@@ -22,15 +22,18 @@ var shardMetrics = []struct {
 	{"rows", "Rows in memory.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.StoredRowCount) }},
 	{"memory_bytes", "Memory of the rows, outside the Go heap.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return uint64(s.MemoryBytes) }},
 	{"removed_key_bytes", "Size of the set of removed keys, in the cache directory or else on the heap.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return s.RemovedKeyBytes }},
-	{"lacks_removed_keys", "1 while that set is incomplete, and reads ask the replicas about every key.", prometheus.GaugeValue, func(s *ShardStatus) uint64 {
-		if s.LacksRemovedKeys {
-			return 1
-		}
-		return 0
-	}},
+	{"lacks_removed_keys", "1 while that set is incomplete, and reads ask the replicas about every key.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return convertBool(s.LacksRemovedKeys) }},
+	{"behind", "1 while the view catches up with entries that it has known of for half a second.", prometheus.GaugeValue, func(s *ShardStatus) uint64 { return convertBool(s.IsBehind) }},
 	{"skipped_events_total", "Events for which Reduce failed.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.SkippedEventCount }},
 	{"refused_reads_total", "Reads whose minimum position was not reached by the deadline.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.RefusedReadCount }},
 	{"alarms_total", "Alarms about a replica, relay or attester.", prometheus.CounterValue, func(s *ShardStatus) uint64 { return s.AlarmCount }},
+}
+
+func convertBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 // NewCollector returns the view's Prometheus metrics: chainlog_view_*, with the labels view and shard.

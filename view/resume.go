@@ -33,6 +33,8 @@ type savedHeader struct {
 	EarlierVerifier []byte `json:"earlier_verifier"`
 	// Attestations are those of the snapshot that the rows derive from, if any.
 	Attestations []entry.Record `json:"attestations"`
+	// HasSnapshot reports that the rows derive from a snapshot, or that their log has enough attestations of one.
+	HasSnapshot bool `json:"has_snapshot,omitzero"`
 }
 
 func (h *savedHeader) setPosition(p tablePosition, expiredThrough int64) {

@@ -67,6 +67,8 @@ type stateSaver struct {
 	verifierPosition uint64
 	// headerWrite runs beside the table's writer, which owns it.
 	headerWrite sync.WaitGroup
+	// attestations belongs to the table's writer.
+	attestations attestationCounter
 
 	// lacksRows is set while the store may lack rows that no changeSet lists.
 	lacksRows bool
@@ -91,7 +93,7 @@ func (s *shardView) startSaver(stream viewsource.Stream, start *startState) *sta
 	if start.saved != nil {
 		saver.header = *start.saved
 	} else if start.offer != nil {
-		saver.header.Position, saver.header.Verifier = start.offer.Checkpoint, start.stream.startVerifier
+		saver.header.Position, saver.header.Verifier, saver.header.HasSnapshot = start.offer.Checkpoint, start.stream.startVerifier, true
 		for _, attestation := range start.offer.attestations {
 			saver.header.Attestations = append(saver.header.Attestations, attestation.Record)
 		}
@@ -131,6 +133,20 @@ func (a *stateSaver) discardState() {
 	a.lacksRows = true
 	clear(a.buffered[:])
 	a.shard.deleteSavedState()
+}
+
+// observeAttestation takes an accepted attest entry.
+func (a *stateSaver) observeAttestation(record *client.Record) {
+	if a != nil && a.shard.catalog.filter.isMatch(record.Entry.Attest) && a.attestations.addAttestation(record) >= a.shard.view.options.MinAttestationCount {
+		a.header.HasSnapshot = true
+	}
+}
+
+// needsLastSave reports whether Close must save the rows. Large rows in shared memory serve the next start, and writing
+// them would take longer than that start. After a reboot a snapshot replaces them, but without one nothing might.
+func (a *stateSaver) needsLastSave() bool {
+	store := a.shard.table.store
+	return !store.GetFile().IsShared() || store.GetUsage().MemoryBytes <= smallSaveBytes || !a.header.HasSnapshot
 }
 
 // keepReplayedVerifier is called between batches, so that each save has a recent earlier verifier.
@@ -180,7 +196,7 @@ func (a *stateSaver) shareHeader() {
 }
 
 // stopSaver is called by the shard's goroutine with the error that ends its start. It deletes the rows if that
-// refutes them. A view that is closed between two batches saves them, and then frees their shared memory if they are few.
+// refutes them. A view that is closed between two batches saves them if it must, and then frees their shared memory if they are few.
 func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	if a == nil {
 		return
@@ -191,6 +207,11 @@ func (a *stateSaver) stopSaver(ctx context.Context, cause error) {
 	needsSave := isBetweenBatches && ctx.Err() != nil
 	if needsSave {
 		a.updateHeader()
+		// A failure of this write leaves the rows in private memory.
+		a.headerWrite.Wait()
+		needsSave = a.needsLastSave()
+	}
+	if needsSave {
 		a.stop()
 		table.writer.lendTable(a.group.Wait)
 	} else {
@@ -213,10 +234,16 @@ func refutesRows(err error) bool {
 }
 
 func (a *stateSaver) runSaves() {
-	a.store.Yield = func() { a.pacer.yieldProcessor(a.stopping) }
+	a.store.Yield = func() {
+		a.pacer.yieldProcessor(a.stopping)
+		if a.stopping.Err() == nil && a.shard.source.IsBehind() {
+			a.pacer.excludeWait(func() { a.shard.waitUntilCurrent(a.stopping, nil) })
+		}
+	}
 	defer func() { a.store.Yield = func() {} }()
 	for {
 		wait.Sleep(a.stopping, time.Until(a.pausedUntil))
+		a.shard.waitUntilCurrent(a.stopping, nil)
 		isLast := a.stopping.Err() != nil
 		if a.aborted.Err() != nil {
 			return

@@ -84,6 +84,8 @@ type ShardStatus struct {
 	Position uint64 `json:"position"`
 	// Staleness bounds the age of the oldest saved entry that the view lacks. Up to 11 s is normal.
 	Staleness time.Duration `json:"staleness_nanoseconds"`
+	// IsBehind reports that the view has known of an entry for half a second without applying it, and has not caught up since.
+	IsBehind bool `json:"is_behind,omitempty"`
 	Progress
 	// StoredRowCount includes rows whose events were all erased one by one, but not those of erased keys.
 	// MemoryBytes excludes the Index.
@@ -112,7 +114,7 @@ func (v *View) GetStatus() []ShardStatus {
 		shard := shards.byName[name]
 		usage, removed := shard.table.store.GetUsage(), shard.table.removed.Load().getStatus()
 		statuses[index] = ShardStatus{
-			Shard: name, Position: shard.watermark.getPosition(), Progress: shard.getProgress(), SavedPosition: shard.savedPosition.Load(),
+			Shard: name, Position: shard.watermark.getPosition(), IsBehind: shard.source.IsBehind(), Progress: shard.getProgress(), SavedPosition: shard.savedPosition.Load(),
 			StoredRowCount: usage.RowCount, MemoryBytes: usage.MemoryBytes, AttestedCheckpoint: shard.attestedCheckpoint.Load(),
 			RemovedKeyCount: removed.KeyCount, RemovedKeyBytes: removed.RunBytes, LacksRemovedKeys: v.definition.TracksRemovedKeys && !removed.IsComplete,
 			SkippedEventCount: shard.skippedEventCount.Load(), RefusedReadCount: shard.refusedReadCount.Load(), AlarmCount: shard.alarmCount.Load(),

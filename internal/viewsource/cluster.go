@@ -196,6 +196,12 @@ func (c *Cluster) GetStreamFailure() *entry.Error {
 	return nil
 }
 
+// IsBehind implements Source.
+func (c *Cluster) IsBehind() bool {
+	consumer := c.consumer.Load()
+	return consumer != nil && consumer.IsBehind()
+}
+
 type clusterStream struct {
 	*client.Consumer
 	cluster *Cluster

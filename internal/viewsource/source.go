@@ -27,6 +27,8 @@ type Source interface {
 	GetConfirmedHeadPosition(ctx context.Context) (uint64, error)
 	// OpenStream starts to verify the log.
 	OpenStream(ctx context.Context, options StreamOptions) (Stream, error)
+	// IsBehind is client.Consumer.IsBehind of the latest stream, or false without one. It does not block.
+	IsBehind() bool
 	// GetRecords returns the records at positions, each proved into a signed head.
 	GetRecords(ctx context.Context, positions []uint64) ([]entry.Record, error)
 	// GetChainHash returns the chain hash at position, proved into a signed head.

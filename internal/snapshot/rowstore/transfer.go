@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -40,14 +41,29 @@ func (s *Store) VisitRows(keyHashes []entry.KeyHash, visit func(keyHash entry.Ke
 // VisitKeys calls visit, outside the locks, with groups of key hashes. They include every row that
 // exists throughout the call, some perhaps twice. It is safe for concurrent use.
 func (s *Store) VisitKeys(visit func([]entry.KeyHash)) {
+	for _, number := range s.ListPages() {
+		for keyHashes := range s.ReadPageKeys(number) {
+			visit(keyHashes)
+		}
+	}
+}
+
+// ListPages returns the numbers of the pages, in no order. It is safe for concurrent use.
+func (s *Store) ListPages() []uint32 {
 	s.captureMutex.RLock()
-	numbers := slices.Collect(maps.Keys(s.pages))
-	s.captureMutex.RUnlock()
-	keyHashes := make([]entry.KeyHash, 0, rowsPerLock)
-	for _, number := range numbers {
+	defer s.captureMutex.RUnlock()
+	return slices.Collect(maps.Keys(s.pages))
+}
+
+// ReadPageKeys is VisitKeys for one page, with groups of at most MaxPrefetchCount.
+func (s *Store) ReadPageKeys(number uint32) iter.Seq[[]entry.KeyHash] {
+	return func(yield func([]entry.KeyHash) bool) {
+		keyHashes := make([]entry.KeyHash, 0, rowsPerLock)
 		// A removal moves the last member down, so a descending scan misses none.
-		for end := math.MaxInt; end > 0; visit(keyHashes) {
-			keyHashes, end = s.appendMemberKeys(keyHashes[:0], number, end)
+		for end := math.MaxInt; end > 0; {
+			if keyHashes, end = s.appendMemberKeys(keyHashes[:0], number, end); !yield(keyHashes) {
+				return
+			}
 		}
 	}
 }

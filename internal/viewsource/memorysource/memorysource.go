@@ -36,6 +36,9 @@ func NewShard(log *logtest.Log) *Source {
 // MayHaveUnlistedSpellings implements viewsource.Source. The log admits any spelling of a key.
 func (s *Source) MayHaveUnlistedSpellings() bool { return true }
 
+// IsBehind implements viewsource.Source. The log has no queue.
+func (s *Source) IsBehind() bool { return false }
+
 // Publish wakes the streams that wait for new records.
 func (s *Source) Publish() {
 	s.mutex.Lock()
