@@ -74,3 +74,26 @@ Attaching took 1.3 to 2.0 s of that. In the bench pair, visible p99 was 62.8 ms 
 
 `BenchmarkAttachRows` has no secondary index and no replay. With two processors it takes 1.2 s for 1.44 million rows, and 6.1 s for 14.4 million small ones,
 so ten times the rows miss 3 s. The file has 100 to 102 bytes a row beyond key and state, of which 96 are the unchanged header.
+
+## A stop that writes nothing
+
+A [later fix](../bugs/view-gave-up-good-rows.md) made `Close` always save, because a view without attesters could not start after a reboot. On separate machines half of the views then took 5.6 s to stop, and paid for that again with a longer backlog.
+
+| Option | Verdict |
+|---|---|
+| Never save what shared memory has | Brings that bug back. |
+| Also skip the save on a shard within `MaxReplayLength` | The shard may outgrow that while the machine is down. |
+| Ask the replicas for a snapshot at `Close` | A stop would depend on the network. |
+| Save within the budget | A quiet view's credit reaches twice its size, so a stop could still take seconds. |
+| **Skip it if the rows are shared, exceed 16 MiB, and the view has seen enough attestations of one snapshot** | Chosen. The header keeps that fact for the next process. |
+
+The cost: after an orderly reboot, or in a container whose own large `/dev/shm` ends with it, such a view starts from its last background save or from a snapshot.
+
+`chainlog bench --rate 5000 --writers 200 --shared-client --keys 700000 --history-factor 1 --views 4 --view-machines 4 --restart-views --keep-caches`, with everything on four busy cores and without AVX-512. One run each; the slower of two views, in seconds:
+
+| | Stopped | Loaded | Serving |
+|---|---|---|---|
+| dc62ca92 | 2.38 | 3.96 | 4.07 |
+| Without the save | 0.20 | 1.50 | 1.55 |
+
+What remains is the attach, at 1.2 µs of CPU time a row: the checksum 0.43, the custody index 0.44 and the hash index 0.24.

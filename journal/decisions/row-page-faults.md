@@ -28,7 +28,7 @@ A C program allocated and wrote 128 MiB in steps, on a busy virtual machine. µs
 | Private: `MADV_POPULATE_WRITE` | 2.0 | 1.5 | 1.2 | 1.2 | 1.2 | 1.2 |
 
 Wrong guess: that large units would help. Large slabs already grew by 64 KiB, and nothing is gained above that. Only small slabs, which grew by a 32nd, paid for single pages.
-Another goroutine could touch pages ahead, but that saves no CPU time, which is what a lagging view lacks. Not built.
+Another goroutine could touch pages ahead, but that saves no CPU time. It was built [later](#blocks-allocated-ahead), for a view with a spare core.
 
 ## Changes
 
@@ -48,3 +48,24 @@ The only cheaper page is one that is not allocated. A shard of steady size remov
 The larger step gives the first three columns' gain, and the kept pages the next two. Without those, the fewer and larger slabs would have doubled the faults of a steady shard.
 
 A growing table still takes 0.24 faults a row, which is its memory. No machine with 18 µs a page was available for these runs.
+
+## Blocks allocated ahead
+
+Profiles of nine views on three separate machines (dc62ca92, 40,000 events/s, a growing table) had 1,800 faults a second in each view. Growing the row file took 5% of their CPU time, about 17 µs a page.
+All of it was on the goroutine that applies entries, and was a seventh of that goroutine's time. That goroutine bounds the rate of catching up.
+
+| Option | Result |
+|---|---|
+| Keep `fallocate` on the writer, and fault the pages in on another goroutine | No gain. Wrong guess: that `fallocate` does not touch a page. On those machines it had 86% of the time, and `MADV_POPULATE_WRITE` 12%. |
+| `fallocate` on other goroutines | It holds the file's lock, so the writer's own calls would wait. Not built. |
+| **Four free blocks are faulted in by other goroutines, and then `fallocate`d, which only reports errors** | Chosen, for a slab's fifth block and later ones. |
+
+`BenchmarkCreateRows/500000` in a tmpfs on four cores, three alternating runs: 1,875, 1,889 and 2,051 ns a row before, and 1,538, 1,494 and 1,511 after. The faults are the same 0.24 a row, and a page cost about 2.5 µs here.
+At 17 µs, the writer would have spent 4 µs a row on them; no such machine was measured with the change.
+
+The cost is 1 MiB for each large shard, and up to 256 KiB for each slab of over 1 MiB. The file's format is unchanged: a prepared block is free, and a start releases its pages.
+
+## The Go heap
+
+`internal/tools/viewbench` at dc62ca92, where every key has its row, in faults an event: 0.006 live, 0.003 at 4,000 events behind, 0.017 at 40,000 and 0.048 at 200,000.
+So the scavenger causes next to none in a steady state, and the others come with the backlog's own growth. Nothing was changed for them.
