@@ -91,7 +91,7 @@ func classifyRefusal(code entry.Code) refusalClass {
 	case entry.CodeMalformedEntry, entry.CodeInvalidSignature, entry.CodeInvalidGenesis, entry.CodePermissionDenied,
 		entry.CodeTypeNotAllowed, entry.CodeGrantTooWide, entry.CodeInvalidKey, entry.CodeEntryTooLarge, entry.CodeNotSubmittable:
 		return refusalInvalid
-	case entry.CodeInvalidTarget, entry.CodeUnsafeChange, entry.CodeKeyRevoked, entry.CodeLimitExceeded, entry.CodeInvalidConfiguration, entry.CodeNetworkNotAllowed, entry.CodeNoncanonicalKey, entry.CodeUnsupportedVersion:
+	case entry.CodeInvalidTarget, entry.CodeLegalHold, entry.CodeUnsafeChange, entry.CodeKeyRevoked, entry.CodeLimitExceeded, entry.CodeInvalidConfiguration, entry.CodeNetworkNotAllowed, entry.CodeNoncanonicalKey, entry.CodeUnsupportedVersion:
 		return refusalInvalidNow
 	}
 	return refusalTransient

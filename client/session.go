@@ -165,12 +165,14 @@ func findAllowingGrant(candidates []HeldGrant, content *entry.Entry) (first *Hel
 }
 
 var requiredPermissions = map[entry.Kind]entry.Permissions{
-	entry.KindGrant:     entry.PermissionGrant,
-	entry.KindReinstate: entry.PermissionGrant,
-	entry.KindTombstone: entry.PermissionErase,
-	entry.KindAttest:    entry.PermissionAttest,
-	entry.KindSplit:     entry.PermissionConfigure,
-	entry.KindConfigure: entry.PermissionConfigure,
+	entry.KindGrant:        entry.PermissionGrant,
+	entry.KindReinstate:    entry.PermissionGrant,
+	entry.KindTombstone:    entry.PermissionErase,
+	entry.KindLegalHold:    entry.PermissionLegalHold,
+	entry.KindLegalRelease: entry.PermissionLegalHold,
+	entry.KindAttest:       entry.PermissionAttest,
+	entry.KindSplit:        entry.PermissionConfigure,
+	entry.KindConfigure:    entry.PermissionConfigure,
 }
 
 // checkContent returns the reason why the shard would refuse content under g, as far as the grant

@@ -97,6 +97,10 @@ func (e *Entry) readFields(reader codec.Reader) codec.Reader {
 		e.Backfill = readBackfill(&reader)
 	case KindHoldRule:
 		e.HoldRule = readHoldRule(&reader)
+	case KindLegalHold:
+		e.LegalHold = ReadLegalHold(&reader, MaxLegalHoldKeys)
+	case KindLegalRelease:
+		e.LegalRelease = &LegalRelease{Case: reader.ReadString()}
 	case KindRotate:
 		e.Rotate = readRotate(&reader)
 	case KindTombstone:

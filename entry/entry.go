@@ -62,7 +62,7 @@ var kindNames = [...]string{
 	KindRevokeKey: "revoke_key", KindReinstate: "reinstate", KindTrackKeys: "track_keys",
 	KindCheckpoint: "checkpoint", KindConfigure: "configure",
 	KindSplit: "split", KindInherit: "inherit", KindEpoch: "epoch", KindBackfill: "backfill",
-	KindHoldRule: "hold_rule",
+	KindHoldRule: "hold_rule", KindLegalHold: "legal_hold", KindLegalRelease: "legal_release",
 }
 
 // String returns the kind's name. The zero Kind, that of an undecodable entry, is "malformed".
@@ -121,6 +121,9 @@ type Entry struct {
 	Reinstate  *Reinstate
 	Backfill   *Backfill
 	HoldRule   *HoldRule
+
+	LegalHold    *LegalHold
+	LegalRelease *LegalRelease
 
 	// Signatures are in ascending order of key: none on a derived kind, one or more under
 	// RootGrant, and otherwise exactly one.
@@ -202,6 +205,10 @@ func (e *Entry) getFields() fields {
 		return e.Backfill
 	case e.Kind == KindHoldRule && e.HoldRule != nil:
 		return e.HoldRule
+	case e.Kind == KindLegalHold && e.LegalHold != nil:
+		return e.LegalHold
+	case e.Kind == KindLegalRelease && e.LegalRelease != nil:
+		return e.LegalRelease
 	case e.Kind == KindTrackKeys:
 		return emptyFields{}
 	}

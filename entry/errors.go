@@ -29,6 +29,7 @@ const (
 	CodeGrantTooWide         Code = "grant_too_wide"        // the new grant does not narrow its parent
 	CodeInvalidKey           Code = "invalid_key"           // a public key is non-canonical, not a point or of small order
 	CodeKeyRevoked           Code = "key_revoked"           // the key that would receive a grant is revoked and not reinstated
+	CodeLegalHold            Code = "legal_hold"            // a legal hold covers a target of the tombstone
 	CodeInvalidTarget        Code = "invalid_target"        // the grant or checkpoint that the entry refers to is not usable
 	CodeLimitExceeded        Code = "limit_exceeded"        // too many grants, rotations or other resources
 	CodeInvalidInheritance   Code = "invalid_inheritance"   // the inherit entry does not continue a pending port's import

@@ -14,7 +14,7 @@ const (
 	FeatureLevelPrunedCreator
 	// FeatureLevelProvedFacts adds Genesis.ProvesFacts, and gives every earlier shard its final backfill.
 	FeatureLevelProvedFacts
-	// FeatureLevelCustodyControls adds the hold rule, the permissions outside of AllPermissions, bounded targets and tombstones with links.
+	// FeatureLevelCustodyControls adds the hold rule, legal holds, the permissions outside of AllPermissions, bounded targets and tombstones with links.
 	FeatureLevelCustodyControls
 
 	// LatestFeatureLevel is the highest level that this program supports.

@@ -40,7 +40,7 @@ type GrantState struct {
 
 // NewRootState returns the state of root keys that have never been rotated.
 func NewRootState(roots Roots) GrantState {
-	return GrantState{Grant: Grant{Subject: RootSubject, Permissions: AllPermissions, Depth: MaxDepth + 1}, Roots: roots}
+	return GrantState{Grant: Grant{Subject: RootSubject, Permissions: AllPermissions | PermissionLegalHold, Depth: MaxDepth + 1}, Roots: roots}
 }
 
 // IsLive reports whether the grant is neither revoked nor expired at timestamp.

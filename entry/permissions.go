@@ -21,16 +21,17 @@ const (
 	PermissionConfigure                         // change the registry and operate the shard
 	PermissionHold                              // place and release customs holds, among the types that the grant may append
 	PermissionReadOwn                           // read the entries of the grant, its renewals and their descendants; PermissionRead includes it
+	PermissionLegalHold                         // place and release legal holds; the root keys have it
 
-	// AllPermissions are those that every shard has. PermissionHold exists only under the hold rule, and must be named.
+	// AllPermissions are those that every shard has. The others need FeatureLevelCustodyControls, and must be named.
 	AllPermissions = PermissionConfigure<<1 - 1
 	// KnownPermissions are all that a grant can name.
-	KnownPermissions = AllPermissions | PermissionHold | PermissionReadOwn
+	KnownPermissions = AllPermissions | PermissionHold | PermissionReadOwn | PermissionLegalHold
 	// ReadPermissions are those that authorize no entry.
 	ReadPermissions = PermissionRead | PermissionReadOwn
 )
 
-var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure", "hold", "read-own"}
+var permissionNames = []string{"append", "read", "grant", "erase", "attest", "configure", "hold", "read-own", "legal-hold"}
 
 // ParsePermissions parses a comma-separated list such as "append,read".
 func ParsePermissions(text string) (Permissions, error) {

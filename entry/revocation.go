@@ -83,7 +83,7 @@ func (emptyFields) appendEncoding(buffer []byte) []byte { return buffer }
 
 func (emptyFields) validate() error { return nil }
 
-// IsExemptFromReserve reports whether nodes admit entries of kind k while their disks are nearly full. These end access or erase content.
+// IsExemptFromReserve reports whether nodes admit entries of kind k while their disks are nearly full. These end access, erase content or prevent an erasure.
 func (k Kind) IsExemptFromReserve() bool {
-	return k == KindRevoke || k == KindRevokeKey || k == KindRotate || k == KindTombstone
+	return k == KindRevoke || k == KindRevokeKey || k == KindRotate || k == KindTombstone || k == KindLegalHold
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// MaxStateBytes bounds the encoded state of a shard whose entries passed CheckAuthority.
 	MaxStateBytes = authority.MaxAdmittedBytes + maxRegistryBytes + maxInFlightBytes
-	// maxRegistryBytes bounds a registry's configure entries. Only the root keys may use its last quarter.
+	// maxRegistryBytes bounds a registry's configure entries, and exceeds any other shard's legal holds. Only the root keys may use its last quarter.
 	maxRegistryBytes = 128 << 20
 	// maxInFlightBytes is the allowance for entries that were admitted but not yet applied.
 	maxInFlightBytes = 218 << 20
@@ -94,8 +94,8 @@ func (v *Verifier) checkRegistrySize(prepared *Prepared) *entry.Error {
 }
 
 func (v *Verifier) checkEventsAllowed(e *entry.Entry) *entry.Error {
-	if v.registry != nil && len(e.Events) > 0 {
-		return entry.Errorf(entry.CodePermissionDenied, "shard %s is a registry, which anyone may read, so it takes no events: append to another shard", v.name)
+	if v.registry != nil && (len(e.Events) > 0 || e.Kind == entry.KindLegalHold) {
+		return entry.Errorf(entry.CodePermissionDenied, "shard %s is a registry, which anyone may read, so it takes no events or legal holds: append to another shard", v.name)
 	}
 	return nil
 }

@@ -151,7 +151,12 @@ func (v *Verifier) judgeImportEnd(end *entry.InheritEnd, position uint64) (apply
 			return nil, err
 		}
 	}
+	legalHolds, err := inheritLegalHolds(v.partialImport.state)
+	if err != nil {
+		return nil, err
+	}
 	return func() {
+		v.legalHolds = legalHolds
 		v.authority, v.partialImport = v.partialImport.Finish(v.partialImport.checkpointTimestamp), nil
 		v.inheritance.IsPending, v.inheritance.OpenedAt, v.inheritance.NextIndex = false, position, 0
 	}, v.partialImport.CheckComplete(v.partialImport.checkpoint)

@@ -13,18 +13,20 @@ type stateSection struct {
 
 // The tags of the sections that a port reads from its predecessor's state.
 const (
-	keyFactsTag = 3
-	epochsTag   = 5
+	keyFactsTag   = 3
+	epochsTag     = 5
+	legalHoldsTag = 6
 )
 
 // listStateSections returns the sections, indexed by tag. Tag 0 is not used.
 func listStateSections() []stateSection {
 	return []stateSection{
-		0:           {},
-		1:           {(*Verifier).encodeSplits, (*Verifier).readSplits},
-		2:           {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
-		keyFactsTag: {(*Verifier).encodeKeyFacts, (*Verifier).readKeyFacts},
-		epochsTag:   {encodeEpochs, decodeEpochs},
+		0:             {},
+		1:             {(*Verifier).encodeSplits, (*Verifier).readSplits},
+		2:             {(*Verifier).encodeInheritance, (*Verifier).readInheritance},
+		keyFactsTag:   {(*Verifier).encodeKeyFacts, (*Verifier).readKeyFacts},
+		epochsTag:     {encodeEpochs, decodeEpochs},
+		legalHoldsTag: {encodeLegalHolds, decodeLegalHolds},
 	}
 }
 

@@ -41,6 +41,7 @@ type Verifier struct {
 	registry        *Registry
 	registryRecords []entry.Record
 
+	legalHolds  LegalHolds
 	splits      splitTable
 	inheritance Inheritance
 	// partialImport is nil unless the shard is a pending port whose import has started.
@@ -141,6 +142,9 @@ func (v *Verifier) judge(prepared *Prepared, timestamp int64) (judgment, *entry.
 	if err == nil {
 		err = v.checkEventsAllowed(e)
 	}
+	if err == nil {
+		err = v.legalHolds.checkEntry(e)
+	}
 	if err == nil && e.Kind == entry.KindReinstate {
 		err = v.authority.CheckReinstatement(e.Reinstate)
 	}
@@ -217,6 +221,7 @@ func (v *Verifier) applyEffects(prepared *Prepared, judged judgment, verdict *Ve
 			v.splits.addSplit(Split{Port: e.Split.Port, PortID: e.Split.PortID, Position: verdict.Position})
 		}
 	}
+	v.legalHolds.applyEntry(&prepared.Entry)
 	if judged.registry != nil {
 		v.registry = judged.registry
 		v.registryRecords = append(v.registryRecords, entry.Record{Position: verdict.Position, Data: bytes.Clone(prepared.Data)})

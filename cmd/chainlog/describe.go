@@ -26,6 +26,10 @@ func describeEntry(content *entry.Entry) string {
 		return description
 	case entry.KindHoldRule:
 		return fmt.Sprintf("start the hold rule, and give the permission hold to grants %v", content.HoldRule.Grants)
+	case entry.KindLegalHold:
+		return fmt.Sprintf("legal hold of case %q on %d further key hashes (complete: %t)", content.LegalHold.Case, len(content.LegalHold.KeyHashes), content.LegalHold.IsComplete)
+	case entry.KindLegalRelease:
+		return fmt.Sprintf("release the legal hold of case %q", content.LegalRelease.Case)
 	case entry.KindGrant:
 		return "grant to " + describeGrant(content.NewGrant)
 	case entry.KindRevoke:

@@ -32,6 +32,8 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
                                     the first event may have "if_last_position"; with format=epcis, one document
   GET  /v1/prove?shard=S&position=N a proof file; or with key=K, that of the key's history
   POST /v1/hold/place?shard=S&key=K also /v1/hold/release; both take name and reason
+  POST /v1/legal-hold/place?country=C&case=N&key=K
+                                    also /v1/legal-hold/release and GET /v1/legal-hold/list, without key
   GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
                                     resume with after=POSITION:CHAIN_HASH in place of from
   GET  /v1/read?shard=S             also from, after, to and min_position
@@ -115,8 +117,13 @@ func checkProxyReadiness(ctx context.Context, logClient *client.Client) error {
 	return entry.Errorf(entry.CodeUnavailable, "no node of %v answered within %s", countries, proxyProbeTimeout)
 }
 
-// holdCommands answer a POST with their JSON output, as the command of a readRoute does.
-var holdCommands = map[string]func(*application) *cobra.Command{"/v1/hold/place": newHoldPlaceCommand, "/v1/hold/release": newHoldReleaseCommand}
+// holdRoutes answer a POST.
+var holdRoutes = map[string]readRoute{
+	"/v1/hold/place":         {newHoldPlaceCommand, []string{"shard", "key"}, []string{"name", "reason"}, false},
+	"/v1/hold/release":       {newHoldReleaseCommand, []string{"shard", "key"}, []string{"name", "reason"}, false},
+	"/v1/legal-hold/place":   {newLegalHoldPlaceCommand, []string{"country", "key"}, []string{"case"}, false},
+	"/v1/legal-hold/release": {newLegalHoldReleaseCommand, []string{"country"}, []string{"case"}, false},
+}
 
 func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	path := request.URL.Path
@@ -127,7 +134,7 @@ func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		serve = func(writer http.ResponseWriter, request *http.Request) { h.serveRead(writer, request, route) }
 	case request.Method == http.MethodPost && path == "/v1/append":
 		serve = h.serveAppend
-	case request.Method == http.MethodPost && holdCommands[path] != nil:
+	case request.Method == http.MethodPost && holdRoutes[path].newCommand != nil:
 		serve = h.serveHoldCommand
 	default:
 		err := entry.Errorf(entry.CodeNotFound, "there is no %s %.80q; see 'chainlog proxy --help'", request.Method, path)
@@ -141,9 +148,9 @@ func (h *proxyHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 func (h *proxyHandler) serveHoldCommand(writer http.ResponseWriter, request *http.Request) {
 	const maxBlankBodyBytes = 64
 	if body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBlankBodyBytes)); err != nil || len(bytes.TrimSpace(body)) > 0 {
-		refusal := entry.Errorf(entry.CodeInvalidArgument, "POST %s takes no body; give shard, key, name and reason in the query", request.URL.Path)
+		refusal := entry.Errorf(entry.CodeInvalidArgument, "POST %s takes no body; give its parameters in the query", request.URL.Path)
 		proxy.WriteJSON(writer, refusal.Code, refusal)
 		return
 	}
-	h.serveRead(writer, request, readRoute{newCommand: holdCommands[request.URL.Path], arguments: []string{"shard", "key"}, flags: []string{"name", "reason"}})
+	h.serveRead(writer, request, holdRoutes[request.URL.Path])
 }

@@ -31,6 +31,8 @@ var readRoutes = map[string]readRoute{
 	"/v1/read":      {newReadCommand, []string{"shard"}, []string{"min_position", "from", "after", "to", "since", "until", "types", "own"}, false},
 	"/v1/subscribe": {newReadCommand, []string{"shard"}, []string{"from", "after", "since", "types", "own"}, true},
 	"/v1/prove":     {newProxyProveCommand, []string{"shard"}, []string{"position", "key", "omit_content", "port_only"}, false},
+
+	"/v1/legal-hold/list": {newLegalHoldListCommand, []string{"country"}, []string{"case"}, false},
 }
 
 // parseProxyQuery refuses unknown parameters, since a misspelled min_position would allow a stale answer.

@@ -138,6 +138,10 @@ func getEntryDetails(content *entry.Entry) any {
 		return details
 	case entry.KindHoldRule:
 		return content.HoldRule
+	case entry.KindLegalHold:
+		return content.LegalHold
+	case entry.KindLegalRelease:
+		return content.LegalRelease
 	case entry.KindSplit:
 		return content.Split
 	case entry.KindInherit:

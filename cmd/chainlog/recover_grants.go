@@ -27,6 +27,9 @@ func (app *application) reviewGrants(shard entry.ShardName, review operator.Gran
 	grants, text := formatGrantReview(review)
 	app.printNotice("%s may have lost the revocations, rotations and erasures after position %d. Review these grants, which are valid there, and repeat what is missing:%s",
 		shard, review.Position, text)
+	if !shard.IsRegistry() {
+		app.printNotice("%s may also have lost the legal holds after position %d. Compare 'chainlog legal-hold list %s' with your records before you erase anything.", shard, review.Position, shard.GetCountry())
+	}
 	return grants
 }
 

@@ -96,7 +96,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newCheckpointCommand(app), newCheckpointsCommand(app), newDigestCommand(app), newGetCommand(app),
 		newHoldingsCommand(app), newRelayCommand(app), newSnapshotsCommand(app), newViewCommand(app))
 	addCommandGroup(root, "Keys and authority:",
-		newGrantCommand(app), newGrantsCommand(app), newHoldCommand(app), newKeyCommand(app), newRevokeCommand(app),
+		newGrantCommand(app), newGrantsCommand(app), newHoldCommand(app), newKeyCommand(app), newLegalHoldCommand(app), newRevokeCommand(app),
 		newRotateCommand(app), newAcceptCommand(app), newSignCommand(app), newSubmitCommand(app))
 	addCommandGroup(root, "Auditing:",
 		newAuditCommand(app), newExportCommand(app), newProveCommand(app), newVerifyCommand(app))

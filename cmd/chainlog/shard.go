@@ -62,6 +62,9 @@ func (app *application) createShard(ctx context.Context, countryOperator *operat
 	if err != nil {
 		return fmt.Errorf("%s exists, but its grants are incomplete: %w; run the command again", options.Name, err)
 	}
+	if err := addLegalHoldsToShard(ctx, app, options.Name); err != nil {
+		return err
+	}
 	var nodeNames []string
 	for _, replica := range status.Replicas {
 		nodeNames = append(nodeNames, replica.Name)

@@ -49,7 +49,7 @@ each problem with what to do about it. The figures are the nodes' own, and are n
 		},
 	}
 	command.Flags().BoolVar(&isCheck, "check", false, "exit with 1 if there is a problem")
-	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem but no_usable_snapshot, relays_unreachable, log_time_ahead, store_not_owned, store_replaced, and store_omitted with its archive_stalled, for at most --timeout (default 24h)")
+	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until there is no problem but no_usable_snapshot, relays_unreachable, log_time_ahead, legal_hold_unconfirmed, store_not_owned, store_replaced, and store_omitted with its archive_stalled, for at most --timeout (default 24h)")
 	return command
 }
 
@@ -57,7 +57,7 @@ each problem with what to do about it. The figures are the nodes' own, and are n
 // snapshot, an unreachable relay, a log time that can be months ahead, or a store that a rehearsal only reads or that is being added or replaced, is no reason to delay the restart of the next node.
 func findAwaitedProblem(statuses []operator.ShardStatus) string {
 	for _, status := range statuses {
-		ignoredCodes := []string{"no_usable_snapshot", "relays_unreachable", "log_time_ahead", "store_not_owned", "store_omitted", "store_replaced"}
+		ignoredCodes := []string{"no_usable_snapshot", "relays_unreachable", "log_time_ahead", "store_not_owned", "store_omitted", "store_replaced", operator.ProblemLegalHoldUnconfirmed}
 		// No majority can read an object back until the next nodes have restarted with the added store.
 		if slices.ContainsFunc(status.Problems, func(problem operator.Problem) bool { return problem.Code == "store_omitted" }) {
 			ignoredCodes = append(ignoredCodes, "archive_stalled")

@@ -3,7 +3,7 @@
 Several features need new entry kinds or verdicts at once. Their first versions, in 3ec91b88, each took the next free number and needed only level 2,
 so a running country would have admitted them while older replicas decoded them as malformed. They now share one level, and this file allocates its numbers.
 
-**Only the hold rule is implemented** ([its decision](hold-permission.md)). The rest is a design, checked by reading against the rules and not by a model.
+**The table marks what is implemented**, such as [the hold rule](hold-permission.md). The rest is a design, checked by reading against the rules and not by a model.
 `docs/format.md` gets each part when it works. Whoever implements a part may change it, and then changes this file.
 
 ## Rules for every part
@@ -20,16 +20,16 @@ so a running country would have admitted them while older replicas decoded them 
 | Space | Number | Use |
 |---|---|---|
 | Entry kind | 17 | `hold_rule` (implemented) |
-| | 18, 19 | `legal_hold`, `legal_release` |
+| | 18, 19 | `legal_hold`, `legal_release` (implemented) |
 | | 20 | `retire` |
 | | 21 | `retention_cutoff` |
 | Permission | 64 | `hold` (implemented) |
 | | 128 | `read-own` ([implemented](read-own.md)) |
-| | 256 | `legal-hold` |
+| | 256 | `legal-hold` (implemented) |
 | | 512 | No permission: a party follows |
 | Change of a genesis | 18 | The shard starts with the hold rule (implemented) |
 | Part of `inherit` | 6 | An end with the index of the hold rule (implemented) |
-| State section | 6 | Open legal holds |
+| State section | 6 | Open legal holds (implemented) |
 | | 7 | The retention cutoff |
 | Target index | 65,535 | A key's events up to a position |
 | Event type | `chainlog.link` | A link. `chainlog.alias` is taken. |
@@ -62,17 +62,7 @@ their parties are equal, or both absent; otherwise an unbound key with `read-own
 
 ## Legal holds
 
-```
-legal_hold    = [32] id, text case (1 to 256), list<[16]> key_hashes (0 to 16,384, strictly ascending)
-legal_release = [32] id
-section 6     = for each open hold, in ascending order of id and without a count: legal_hold, bool is_complete
-```
-
-- Both need `legal-hold`. A `legal_hold` opens its ID, or adds key hashes to it under the same case (`invalid_target`). At most 16,384 holds and 262,144 hashes are open (`limit_exceeded`). `legal_release` needs an open ID (`invalid_target`).
-- A tombstone with a target whose key hash an open hold lists gets the new code `legal_hold`, after its permission check. So does every tombstone while a hold is not complete. A proof or history file checks only the permission.
-- The ID is random. 3ec91b88 hashed the case and the key, which confirms a guess of the key, and differs from no other shard's.
-- **Ports.** The end of an import reads section 6 of the proved state, and opens each hold with no key hashes and `is_complete` 0. The first `legal_hold` with that ID in the port completes it,
-  so `shard create` sends one entry for each hold, even an empty one; a hold with more than 16,384 keys is several IDs. No fact type is needed, and the first version's fact broke the import's proof.
+Implemented, without the random ID that this file first gave them: [the decision](legal-holds.md).
 
 ## `retire`
 

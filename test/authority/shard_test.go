@@ -209,7 +209,7 @@ func TestShardOfASecondOperatorIsCoveredOrNamed(t *testing.T) {
 	f := startFixture(t)
 	f.issueGrant("admin", "nl", "scanner", "append")
 	for _, shard := range []string{"nl", "nl/_registry"} {
-		f.runAsRoot("grant", shard, "--public-key", f.getKey("stolen"), "--subject", "second operator", "--allow", allPermissions+",hold")
+		f.runAsRoot("grant", shard, "--public-key", f.getKey("stolen"), "--subject", "second operator", "--allow", allPermissions+",hold,legal-hold")
 	}
 	f.runAs("stolen", "rotate", "nl/*", "--new-public-key", f.getKey("second")).RequireExitCode(t, 0)
 	f.runAs("second", "shard", "create", "nl/vli").RequireExitCode(t, 0)

@@ -340,9 +340,9 @@ func TestProxyWithReadOwnServesOnlyOwnEntries(t *testing.T) {
 	// Each route must refuse b, with one of these parameters and methods. Only append takes its request.
 	for _, route := range slices.DeleteFunc(listProxyRoutes(t), func(route string) bool { return route == "append" }) {
 		isRefused := false
-		for _, parameters := range []string{"", "&key=box", "&party=a", "&case=1", "&key=box&case=1"} {
+		for _, parameters := range []string{"shard=nl/rtm", "shard=nl/rtm&key=box", "shard=nl/rtm&party=a", "country=nl&case=1", "country=nl&case=1&key=box"} {
 			for _, requestBody := range []string{"", " "} {
-				status, body := readBody(route+"?shard=nl/rtm"+parameters, requestBody)
+				status, body := readBody(route+"?"+parameters, requestBody)
 				if isRefused = isRefused || status == http.StatusForbidden; status == http.StatusOK || strings.Contains(body, secret) {
 					t.Errorf("%s with %q answered %d: %s", route, parameters, status, body)
 				}

@@ -10,10 +10,11 @@ export const Permission = {
   configure: 32,
   hold: 64,
   readOwn: 128,
+  legalHold: 256,
 } as const;
 /** The permissions that every shard has. Any other set has the long encoding. */
 const ALL_PERMISSIONS = 63;
-const KNOWN_PERMISSIONS = ALL_PERMISSIONS | Permission.hold | Permission.readOwn;
+const KNOWN_PERMISSIONS = ALL_PERMISSIONS | Permission.hold | Permission.readOwn | Permission.legalHold;
 const MAX_DEPTH = 32;
 
 /** The keys of a grant, of which `threshold` must sign. Only grant 0 can have more than one. */
@@ -34,7 +35,12 @@ export interface GrantFields extends KeySet {
 
 /** Returns the fields of grant 0. */
 export function createRootFields(roots: KeySet): GrantFields {
-  const scope = { permissions: ALL_PERMISSIONS, typePrefixes: [], expiresAt: 0n, depth: MAX_DEPTH + 1 };
+  const scope = {
+    permissions: ALL_PERMISSIONS | Permission.legalHold,
+    typePrefixes: [],
+    expiresAt: 0n,
+    depth: MAX_DEPTH + 1,
+  };
   return { ...roots, subject: "root", ...scope };
 }
 

@@ -13,6 +13,7 @@ import { Decoder, HASH_SIZE, KEY_SIZE } from "./encoding.js";
 import { decodeEpoch, type Epoch } from "./epoch.js";
 import { ChainlogError } from "./errors.js";
 import { decodeHoldRule, type HoldRule } from "./hold_rule.js";
+import { decodeLegalHold, type LegalHold, type LegalRelease } from "./legal_holds.js";
 import { decodeShardName, getRegistryName, isPort } from "./names.js";
 import { decodeInherit, decodeSplit, type Inherit, INHERIT_KIND, type Split } from "./port_entries.js";
 import { SIGNATURE_SIZE } from "./signature.js";
@@ -98,6 +99,8 @@ export type Fields =
   | Epoch
   | Backfill
   | HoldRule
+  | LegalHold
+  | LegalRelease
   | { kind: "grant"; grant: GrantFields }
   | { kind: "revoke"; target: bigint }
   | { kind: "rotate"; target: bigint; keySet: KeySet }
@@ -293,6 +296,10 @@ function decodeControlFields(decoder: Decoder, kind: number): Fields {
       return decodeBackfill(decoder);
     case 17:
       return decodeHoldRule(decoder);
+    case 18:
+      return decodeLegalHold(decoder);
+    case 19:
+      return { kind: "legal_release", caseName: decoder.readText(1, 256) };
     case 14:
       return decodeEpoch(decoder);
     default:

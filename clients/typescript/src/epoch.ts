@@ -36,6 +36,7 @@ export function applyEpoch(state: State, epoch: Epoch, encodedFields: Buffer): v
   ensure(hasBase, "invalid_target", "the epoch's base is not the preceding records");
   ensure(epoch.number > (getLastEpoch(state)?.number ?? 0n), "invalid_target", "the epoch's number does not increase");
   state.epochs = [...(state.epochs ?? []), Buffer.from(encodedFields)];
+  state.legalHolds.markIncomplete();
 }
 
 /** The accepted epochs in the encoded state. */

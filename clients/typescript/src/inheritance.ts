@@ -5,6 +5,7 @@ import { catchError, ChainlogError, ensure } from "./errors.js";
 import { formatOrigin, type Head, listSignerSets, parseHead } from "./head.js";
 import { readInheritedState } from "./inherited_state.js";
 import { applyFact, encodeFacts } from "./key_facts.js";
+import { inheritLegalHolds, LegalHolds } from "./legal_holds.js";
 import { Frontier, verifyInclusion } from "./merkle.js";
 import { getCountry } from "./names.js";
 import type { IncludedRecord, Inherit, InheritedRecord } from "./port_entries.js";
@@ -172,8 +173,8 @@ interface PartialImport {
   holdRuleIndex: bigint;
 }
 
-/** Checks that `partial` has the state of its checkpoint, and that state's facts and `epochNumber`. */
-function verifyFacts(partial: PartialImport, epochNumber: bigint): void {
+/** Checks that `partial` has the state of its checkpoint, and that state's facts and `epochNumber`. Returns the port's legal holds. */
+function verifyFacts(partial: PartialImport, epochNumber: bigint): LegalHolds {
   const state = Buffer.concat(partial.stateParts);
   ensureValid(computeHash("CL1S", state).equals(partial.checkpoint.stateHash), "the state has another hash");
   const expected = readInheritedState(state);
@@ -182,6 +183,7 @@ function verifyFacts(partial: PartialImport, epochNumber: bigint): void {
     "the facts differ from the checkpoint's, or precede a record",
   );
   ensureValid(epochNumber === expected.epochNumber, "the end has another epoch number");
+  return inheritLegalHolds(expected.legalHoldsSection);
 }
 
 /** Judges the `inherit` entries of the port whose state is `state`. */
@@ -240,7 +242,8 @@ export class InheritanceJudge {
       partial.stateParts.push(inherit.state);
     } else {
       ensureValid(inherit.holdRuleIndex === partial.holdRuleIndex, "the end has another index of the hold rule");
-      if (provesFacts || partial.stateParts.length > 0) verifyFacts(partial, inherit.epochNumber);
+      const hasState = provesFacts || partial.stateParts.length > 0;
+      const legalHolds = hasState ? verifyFacts(partial, inherit.epochNumber) : new LegalHolds();
       const { size, root } = partial.grants.buildOriginalTree();
       ensureValid(inherit.splitPosition === inheritance.splitPosition, "the end has another split position");
       ensureValid(
@@ -248,6 +251,7 @@ export class InheritanceJudge {
         "the grants differ from the checkpoint's",
       );
       partial.grants.replaceAuthority(this.state, partial.timestamp);
+      this.state.legalHolds = legalHolds;
       this.partial = undefined;
       inheritance.openedAt = position;
       inheritance.entries = [];

@@ -1,11 +1,16 @@
 import { Decoder, HASH_SIZE } from "./encoding.js";
 import { decodeEpoch } from "./epoch.js";
+import { LEGAL_HOLDS_TAG } from "./legal_holds.js";
 
 const FACTS_TAG = 3;
 const EPOCHS_TAG = 5;
 
-/** Returns the section of the facts and the epoch number of an encoded state. Unlike `decodeState`, it checks only the framing. */
-export function readInheritedState(state: Buffer): { factsSection: Buffer; epochNumber: bigint } {
+/** Returns the sections of the facts and the legal holds, and the epoch number of an encoded state. Unlike `decodeState`, it checks only the framing. */
+export function readInheritedState(state: Buffer): {
+  factsSection: Buffer;
+  legalHoldsSection: Buffer;
+  epochNumber: bigint;
+} {
   const decoder = new Decoder(state, "invalid_inheritance");
   decoder.readFixed(1 + HASH_SIZE); // version, shard ID
   decoder.readBytes(); // shard name
@@ -27,5 +32,5 @@ export function readInheritedState(state: Buffer): { factsSection: Buffer; epoch
     epochNumber = decodeEpoch(fields).number;
     fields.ensureEnd();
   }
-  return { factsSection: getSection(FACTS_TAG), epochNumber };
+  return { factsSection: getSection(FACTS_TAG), legalHoldsSection: getSection(LEGAL_HOLDS_TAG), epochNumber };
 }

@@ -1,5 +1,6 @@
 import { Decoder, encodeBytes, encodeUint8 } from "./encoding.js";
 import { keyFactsSection } from "./key_facts.js";
+import { LEGAL_HOLDS_TAG, legalHoldsSection } from "./legal_holds.js";
 import { inheritanceSection, splitsSection } from "./port_state.js";
 import { epochSection } from "./epoch.js";
 import type { State } from "./state.js";
@@ -19,6 +20,7 @@ function getSections(): Map<number, StateSection> {
     [2, inheritanceSection],
     [3, keyFactsSection],
     [5, epochSection],
+    [LEGAL_HOLDS_TAG, legalHoldsSection],
   ]);
 }
 

@@ -20,6 +20,7 @@ import {
 import type { Genesis } from "./entry.js";
 import { startHoldRule } from "./hold_rule.js";
 import type { Revocation } from "./key_facts.js";
+import { LegalHolds } from "./legal_holds.js";
 import { Frontier } from "./merkle.js";
 import { decodeShardName } from "./names.js";
 import type { AcceptedSplit, Inheritance } from "./port_state.js";
@@ -63,6 +64,7 @@ export interface State {
   /** By account in hex. Set from the final backfill on. */
   charges?: Map<string, bigint>;
   splits: AcceptedSplit[];
+  legalHolds: LegalHolds;
   /** Set if the genesis names a predecessor. */
   inheritance?: Inheritance;
   /** The encoded fields of the accepted epochs, if there are any. */
@@ -85,6 +87,7 @@ export function createInitialState(shardId: Buffer): State {
     isTrackingKeys: false,
     revocations: new Map(),
     splits: [],
+    legalHolds: new LegalHolds(),
   };
 }
 
@@ -232,6 +235,7 @@ export function decodeState(data: Buffer): State {
     isTrackingKeys: false,
     revocations: new Map(),
     splits: [],
+    legalHolds: new LegalHolds(),
   };
   decodeSections(state, decoder);
   decoder.ensure(encodeState(state).equals(data), "non-canonical encoding");

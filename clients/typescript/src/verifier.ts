@@ -329,7 +329,14 @@ export class Verifier {
         break;
       case "tombstone":
         checkPermission(signer, "erase");
+        this.state.legalHolds.checkTargets(fields.targets);
         this.markPending(record);
+        break;
+      case "legal_hold":
+      case "legal_release":
+        checkPermission(signer, "legalHold");
+        ensure(!this.registry || fields.kind !== "legal_hold", "permission_denied", "a registry takes no legal holds");
+        if (!this.isSparse) this.state.legalHolds.applyEntry(fields);
         break;
       case "attest":
         checkPermission(signer, "attest");

@@ -6,7 +6,7 @@ import { verifyHistory, verifyProof } from "../src/index.js";
 import { verifyRegistry } from "../src/trust.js";
 import { checkLog, decodeHex, decodeRecord, type LogVector, type Strings } from "./log_vectors.js";
 
-for (const name of ["hold_rule", "read_own"]) {
+for (const name of ["hold_rule", "read_own", "legal_hold"]) {
   const vectors = JSON.parse(
     readFileSync(new URL(`../../../../testdata/${name}_vectors.json`, import.meta.url), "utf8"),
   ) as {

@@ -362,7 +362,9 @@ type ShardStatus struct {
 	// Set if appends waited for this replica's window during most of the last second.
 	Overload *Overload `protobuf:"bytes,110,opt,name=overload,proto3" json:"overload,omitempty"`
 	// The replica's state at position has the hold rule.
-	HasHoldRule   bool `protobuf:"varint,130,opt,name=has_hold_rule,json=hasHoldRule,proto3" json:"has_hold_rule,omitempty"`
+	HasHoldRule bool `protobuf:"varint,130,opt,name=has_hold_rule,json=hasHoldRule,proto3" json:"has_hold_rule,omitempty"`
+	// Absent if the state at position has none, and for a caller without the read permission.
+	LegalHolds    *LegalHoldCounts `protobuf:"bytes,140,opt,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,66 @@ func (x *ShardStatus) GetHasHoldRule() bool {
 	return false
 }
 
+func (x *ShardStatus) GetLegalHolds() *LegalHoldCounts {
+	if x != nil {
+		return x.LegalHolds
+	}
+	return nil
+}
+
+type LegalHoldCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The holds that may lack keys. With any, the shard erases nothing.
+	IncompleteCount uint32 `protobuf:"varint,2,opt,name=incomplete_count,json=incompleteCount,proto3" json:"incomplete_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LegalHoldCounts) Reset() {
+	*x = LegalHoldCounts{}
+	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegalHoldCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegalHoldCounts) ProtoMessage() {}
+
+func (x *LegalHoldCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegalHoldCounts.ProtoReflect.Descriptor instead.
+func (*LegalHoldCounts) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LegalHoldCounts) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *LegalHoldCounts) GetIncompleteCount() uint32 {
+	if x != nil {
+		return x.IncompleteCount
+	}
+	return 0
+}
+
 type Overload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The grants of which the replica admitted the most in that second, in descending order.
@@ -547,7 +609,7 @@ type Overload struct {
 
 func (x *Overload) Reset() {
 	*x = Overload{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +621,7 @@ func (x *Overload) String() string {
 func (*Overload) ProtoMessage() {}
 
 func (x *Overload) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[4]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +634,7 @@ func (x *Overload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overload.ProtoReflect.Descriptor instead.
 func (*Overload) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Overload) GetGrants() []*GrantLoad {
@@ -593,7 +655,7 @@ type GrantLoad struct {
 
 func (x *GrantLoad) Reset() {
 	*x = GrantLoad{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +667,7 @@ func (x *GrantLoad) String() string {
 func (*GrantLoad) ProtoMessage() {}
 
 func (x *GrantLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[5]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +680,7 @@ func (x *GrantLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLoad.ProtoReflect.Descriptor instead.
 func (*GrantLoad) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantLoad) GetGrant() uint64 {
@@ -655,7 +717,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +729,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[6]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +742,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -718,7 +780,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +792,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[7]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +805,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Problem) GetCode() string {
@@ -779,7 +841,7 @@ type CompareChainHashRequest struct {
 
 func (x *CompareChainHashRequest) Reset() {
 	*x = CompareChainHashRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +853,7 @@ func (x *CompareChainHashRequest) String() string {
 func (*CompareChainHashRequest) ProtoMessage() {}
 
 func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[8]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +866,7 @@ func (x *CompareChainHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashRequest.ProtoReflect.Descriptor instead.
 func (*CompareChainHashRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompareChainHashRequest) GetShard() string {
@@ -837,7 +899,7 @@ type CompareChainHashResponse struct {
 
 func (x *CompareChainHashResponse) Reset() {
 	*x = CompareChainHashResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +911,7 @@ func (x *CompareChainHashResponse) String() string {
 func (*CompareChainHashResponse) ProtoMessage() {}
 
 func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[9]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +924,7 @@ func (x *CompareChainHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareChainHashResponse.ProtoReflect.Descriptor instead.
 func (*CompareChainHashResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompareChainHashResponse) GetIsEqual() bool {
@@ -883,7 +945,7 @@ type CreateCheckpointRequest struct {
 
 func (x *CreateCheckpointRequest) Reset() {
 	*x = CreateCheckpointRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +957,7 @@ func (x *CreateCheckpointRequest) String() string {
 func (*CreateCheckpointRequest) ProtoMessage() {}
 
 func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[10]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +970,7 @@ func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateCheckpointRequest) GetShard() string {
@@ -935,7 +997,7 @@ type CreateCheckpointResponse struct {
 
 func (x *CreateCheckpointResponse) Reset() {
 	*x = CreateCheckpointResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1009,7 @@ func (x *CreateCheckpointResponse) String() string {
 func (*CreateCheckpointResponse) ProtoMessage() {}
 
 func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[11]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1022,7 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateCheckpointResponse) GetPosition() uint64 {
@@ -990,7 +1052,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1064,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[12]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1077,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompactRequest) GetShard() string {
@@ -1048,7 +1110,7 @@ type CompactResponse struct {
 
 func (x *CompactResponse) Reset() {
 	*x = CompactResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1122,7 @@ func (x *CompactResponse) String() string {
 func (*CompactResponse) ProtoMessage() {}
 
 func (x *CompactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[13]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1135,7 @@ func (x *CompactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
 func (*CompactResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompactResponse) GetCompactedPosition() uint64 {
@@ -1093,7 +1155,7 @@ type StoreRecordsRequest struct {
 
 func (x *StoreRecordsRequest) Reset() {
 	*x = StoreRecordsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1167,7 @@ func (x *StoreRecordsRequest) String() string {
 func (*StoreRecordsRequest) ProtoMessage() {}
 
 func (x *StoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[14]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1180,7 @@ func (x *StoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*StoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreRecordsRequest) GetShard() string {
@@ -1145,7 +1207,7 @@ type StoreRecordsResponse struct {
 
 func (x *StoreRecordsResponse) Reset() {
 	*x = StoreRecordsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1219,7 @@ func (x *StoreRecordsResponse) String() string {
 func (*StoreRecordsResponse) ProtoMessage() {}
 
 func (x *StoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[15]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1232,7 @@ func (x *StoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*StoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreRecordsResponse) GetProblem() *Problem {
@@ -1199,7 +1261,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1273,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[16]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1286,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverRequest) GetShard() string {
@@ -1273,7 +1335,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1347,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[17]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1360,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverResponse) GetPreviousState() string {
@@ -1330,7 +1392,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1404,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[18]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1417,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryPlan) GetPosition() uint64 {
@@ -1397,7 +1459,7 @@ type PlanRecoveryRequest struct {
 
 func (x *PlanRecoveryRequest) Reset() {
 	*x = PlanRecoveryRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1471,7 @@ func (x *PlanRecoveryRequest) String() string {
 func (*PlanRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[19]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1484,7 @@ func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanRecoveryRequest) GetRecovery() *RecoverRequest {
@@ -1455,7 +1517,7 @@ type PlanRecoveryResponse struct {
 
 func (x *PlanRecoveryResponse) Reset() {
 	*x = PlanRecoveryResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1529,7 @@ func (x *PlanRecoveryResponse) String() string {
 func (*PlanRecoveryResponse) ProtoMessage() {}
 
 func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[20]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1542,7 @@ func (x *PlanRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanRecoveryResponse) GetPlan() *RecoveryPlan {
@@ -1526,7 +1588,7 @@ type GetStoreSettingsRequest struct {
 
 func (x *GetStoreSettingsRequest) Reset() {
 	*x = GetStoreSettingsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1600,7 @@ func (x *GetStoreSettingsRequest) String() string {
 func (*GetStoreSettingsRequest) ProtoMessage() {}
 
 func (x *GetStoreSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[21]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1613,7 @@ func (x *GetStoreSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetStoreSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 // The members of `node.json` with the same names, or empty strings.
@@ -1565,7 +1627,7 @@ type GetStoreSettingsResponse struct {
 
 func (x *GetStoreSettingsResponse) Reset() {
 	*x = GetStoreSettingsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1639,7 @@ func (x *GetStoreSettingsResponse) String() string {
 func (*GetStoreSettingsResponse) ProtoMessage() {}
 
 func (x *GetStoreSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[22]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1652,7 @@ func (x *GetStoreSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetStoreSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStoreSettingsResponse) GetObjectStore() string {
@@ -1618,7 +1680,7 @@ type TakeOverStoreRequest struct {
 
 func (x *TakeOverStoreRequest) Reset() {
 	*x = TakeOverStoreRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1692,7 @@ func (x *TakeOverStoreRequest) String() string {
 func (*TakeOverStoreRequest) ProtoMessage() {}
 
 func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[23]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1705,7 @@ func (x *TakeOverStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeOverStoreRequest) GetShard() string {
@@ -1670,7 +1732,7 @@ type TakeOverStoreResponse struct {
 
 func (x *TakeOverStoreResponse) Reset() {
 	*x = TakeOverStoreResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1744,7 @@ func (x *TakeOverStoreResponse) String() string {
 func (*TakeOverStoreResponse) ProtoMessage() {}
 
 func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[24]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1757,7 @@ func (x *TakeOverStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverStoreResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverStoreResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TakeOverStoreResponse) GetEpoch() uint64 {
@@ -1716,7 +1778,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1790,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[25]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1803,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeadershipRequest) GetShard() string {
@@ -1767,7 +1829,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1841,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[26]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1854,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1817,7 +1879,7 @@ type ListLiveGrantsRequest struct {
 
 func (x *ListLiveGrantsRequest) Reset() {
 	*x = ListLiveGrantsRequest{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1891,7 @@ func (x *ListLiveGrantsRequest) String() string {
 func (*ListLiveGrantsRequest) ProtoMessage() {}
 
 func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[27]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1904,7 @@ func (x *ListLiveGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLiveGrantsRequest) GetShard() string {
@@ -1885,7 +1947,7 @@ type ListLiveGrantsResponse struct {
 
 func (x *ListLiveGrantsResponse) Reset() {
 	*x = ListLiveGrantsResponse{}
-	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1959,7 @@ func (x *ListLiveGrantsResponse) String() string {
 func (*ListLiveGrantsResponse) ProtoMessage() {}
 
 func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_admin_proto_msgTypes[28]
+	mi := &file_chainlog_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1972,7 @@ func (x *ListLiveGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_chainlog_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListLiveGrantsResponse) GetPosition() uint64 {
@@ -1961,7 +2023,7 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\x8d\x06\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xcd\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1985,8 +2047,13 @@ const file_chainlog_v1_admin_proto_rawDesc = "" +
 	"\vhas_objects\x18- \x01(\bR\n" +
 	"hasObjects\x121\n" +
 	"\boverload\x18n \x01(\v2\x15.chainlog.v1.OverloadR\boverload\x12#\n" +
-	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRuleB\x14\n" +
-	"\x12_salvaged_positionJ\x04\b\x11\x10\x12J\x04\bZ\x10[J\x04\bd\x10e\":\n" +
+	"\rhas_hold_rule\x18\x82\x01 \x01(\bR\vhasHoldRule\x12>\n" +
+	"\vlegal_holds\x18\x8c\x01 \x01(\v2\x1c.chainlog.v1.LegalHoldCountsR\n" +
+	"legalHoldsB\x14\n" +
+	"\x12_salvaged_positionJ\x04\b\x11\x10\x12J\x04\bZ\x10[J\x04\bd\x10e\"R\n" +
+	"\x0fLegalHoldCounts\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12)\n" +
+	"\x10incomplete_count\x18\x02 \x01(\rR\x0fincompleteCount\":\n" +
 	"\bOverload\x12.\n" +
 	"\x06grants\x18\x01 \x03(\v2\x16.chainlog.v1.GrantLoadR\x06grants\"g\n" +
 	"\tGrantLoad\x12\x14\n" +
@@ -2099,77 +2166,79 @@ func file_chainlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_admin_proto_rawDescData
 }
 
-var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_chainlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_chainlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 0: chainlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 1: chainlog.v1.GetStatusResponse
 	(*OutdatedClient)(nil),             // 2: chainlog.v1.OutdatedClient
 	(*ShardStatus)(nil),                // 3: chainlog.v1.ShardStatus
-	(*Overload)(nil),                   // 4: chainlog.v1.Overload
-	(*GrantLoad)(nil),                  // 5: chainlog.v1.GrantLoad
-	(*ReplicaStatus)(nil),              // 6: chainlog.v1.ReplicaStatus
-	(*Problem)(nil),                    // 7: chainlog.v1.Problem
-	(*CompareChainHashRequest)(nil),    // 8: chainlog.v1.CompareChainHashRequest
-	(*CompareChainHashResponse)(nil),   // 9: chainlog.v1.CompareChainHashResponse
-	(*CreateCheckpointRequest)(nil),    // 10: chainlog.v1.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil),   // 11: chainlog.v1.CreateCheckpointResponse
-	(*CompactRequest)(nil),             // 12: chainlog.v1.CompactRequest
-	(*CompactResponse)(nil),            // 13: chainlog.v1.CompactResponse
-	(*StoreRecordsRequest)(nil),        // 14: chainlog.v1.StoreRecordsRequest
-	(*StoreRecordsResponse)(nil),       // 15: chainlog.v1.StoreRecordsResponse
-	(*RecoverRequest)(nil),             // 16: chainlog.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 17: chainlog.v1.RecoverResponse
-	(*RecoveryPlan)(nil),               // 18: chainlog.v1.RecoveryPlan
-	(*PlanRecoveryRequest)(nil),        // 19: chainlog.v1.PlanRecoveryRequest
-	(*PlanRecoveryResponse)(nil),       // 20: chainlog.v1.PlanRecoveryResponse
-	(*GetStoreSettingsRequest)(nil),    // 21: chainlog.v1.GetStoreSettingsRequest
-	(*GetStoreSettingsResponse)(nil),   // 22: chainlog.v1.GetStoreSettingsResponse
-	(*TakeOverStoreRequest)(nil),       // 23: chainlog.v1.TakeOverStoreRequest
-	(*TakeOverStoreResponse)(nil),      // 24: chainlog.v1.TakeOverStoreResponse
-	(*TransferLeadershipRequest)(nil),  // 25: chainlog.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 26: chainlog.v1.TransferLeadershipResponse
-	(*ListLiveGrantsRequest)(nil),      // 27: chainlog.v1.ListLiveGrantsRequest
-	(*ListLiveGrantsResponse)(nil),     // 28: chainlog.v1.ListLiveGrantsResponse
+	(*LegalHoldCounts)(nil),            // 4: chainlog.v1.LegalHoldCounts
+	(*Overload)(nil),                   // 5: chainlog.v1.Overload
+	(*GrantLoad)(nil),                  // 6: chainlog.v1.GrantLoad
+	(*ReplicaStatus)(nil),              // 7: chainlog.v1.ReplicaStatus
+	(*Problem)(nil),                    // 8: chainlog.v1.Problem
+	(*CompareChainHashRequest)(nil),    // 9: chainlog.v1.CompareChainHashRequest
+	(*CompareChainHashResponse)(nil),   // 10: chainlog.v1.CompareChainHashResponse
+	(*CreateCheckpointRequest)(nil),    // 11: chainlog.v1.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil),   // 12: chainlog.v1.CreateCheckpointResponse
+	(*CompactRequest)(nil),             // 13: chainlog.v1.CompactRequest
+	(*CompactResponse)(nil),            // 14: chainlog.v1.CompactResponse
+	(*StoreRecordsRequest)(nil),        // 15: chainlog.v1.StoreRecordsRequest
+	(*StoreRecordsResponse)(nil),       // 16: chainlog.v1.StoreRecordsResponse
+	(*RecoverRequest)(nil),             // 17: chainlog.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 18: chainlog.v1.RecoverResponse
+	(*RecoveryPlan)(nil),               // 19: chainlog.v1.RecoveryPlan
+	(*PlanRecoveryRequest)(nil),        // 20: chainlog.v1.PlanRecoveryRequest
+	(*PlanRecoveryResponse)(nil),       // 21: chainlog.v1.PlanRecoveryResponse
+	(*GetStoreSettingsRequest)(nil),    // 22: chainlog.v1.GetStoreSettingsRequest
+	(*GetStoreSettingsResponse)(nil),   // 23: chainlog.v1.GetStoreSettingsResponse
+	(*TakeOverStoreRequest)(nil),       // 24: chainlog.v1.TakeOverStoreRequest
+	(*TakeOverStoreResponse)(nil),      // 25: chainlog.v1.TakeOverStoreResponse
+	(*TransferLeadershipRequest)(nil),  // 26: chainlog.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 27: chainlog.v1.TransferLeadershipResponse
+	(*ListLiveGrantsRequest)(nil),      // 28: chainlog.v1.ListLiveGrantsRequest
+	(*ListLiveGrantsResponse)(nil),     // 29: chainlog.v1.ListLiveGrantsResponse
 }
 var file_chainlog_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: chainlog.v1.GetStatusResponse.shards:type_name -> chainlog.v1.ShardStatus
-	7,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
+	8,  // 1: chainlog.v1.GetStatusResponse.problems:type_name -> chainlog.v1.Problem
 	2,  // 2: chainlog.v1.GetStatusResponse.outdated_clients:type_name -> chainlog.v1.OutdatedClient
-	6,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
-	7,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
-	4,  // 5: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
-	5,  // 6: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
-	7,  // 7: chainlog.v1.StoreRecordsResponse.problem:type_name -> chainlog.v1.Problem
-	18, // 8: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	16, // 9: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
-	18, // 10: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
-	0,  // 11: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
-	8,  // 12: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
-	10, // 13: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
-	12, // 14: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
-	14, // 15: chainlog.v1.AdminService.StoreRecords:input_type -> chainlog.v1.StoreRecordsRequest
-	16, // 16: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
-	19, // 17: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
-	27, // 18: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
-	21, // 19: chainlog.v1.AdminService.GetStoreSettings:input_type -> chainlog.v1.GetStoreSettingsRequest
-	23, // 20: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
-	25, // 21: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
-	1,  // 22: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
-	9,  // 23: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
-	11, // 24: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
-	13, // 25: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
-	15, // 26: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
-	17, // 27: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
-	20, // 28: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
-	28, // 29: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
-	22, // 30: chainlog.v1.AdminService.GetStoreSettings:output_type -> chainlog.v1.GetStoreSettingsResponse
-	24, // 31: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
-	26, // 32: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 3: chainlog.v1.ShardStatus.replicas:type_name -> chainlog.v1.ReplicaStatus
+	8,  // 4: chainlog.v1.ShardStatus.problems:type_name -> chainlog.v1.Problem
+	5,  // 5: chainlog.v1.ShardStatus.overload:type_name -> chainlog.v1.Overload
+	4,  // 6: chainlog.v1.ShardStatus.legal_holds:type_name -> chainlog.v1.LegalHoldCounts
+	6,  // 7: chainlog.v1.Overload.grants:type_name -> chainlog.v1.GrantLoad
+	8,  // 8: chainlog.v1.StoreRecordsResponse.problem:type_name -> chainlog.v1.Problem
+	19, // 9: chainlog.v1.RecoverResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	17, // 10: chainlog.v1.PlanRecoveryRequest.recovery:type_name -> chainlog.v1.RecoverRequest
+	19, // 11: chainlog.v1.PlanRecoveryResponse.plan:type_name -> chainlog.v1.RecoveryPlan
+	0,  // 12: chainlog.v1.AdminService.GetStatus:input_type -> chainlog.v1.GetStatusRequest
+	9,  // 13: chainlog.v1.AdminService.CompareChainHash:input_type -> chainlog.v1.CompareChainHashRequest
+	11, // 14: chainlog.v1.AdminService.CreateCheckpoint:input_type -> chainlog.v1.CreateCheckpointRequest
+	13, // 15: chainlog.v1.AdminService.Compact:input_type -> chainlog.v1.CompactRequest
+	15, // 16: chainlog.v1.AdminService.StoreRecords:input_type -> chainlog.v1.StoreRecordsRequest
+	17, // 17: chainlog.v1.AdminService.Recover:input_type -> chainlog.v1.RecoverRequest
+	20, // 18: chainlog.v1.AdminService.PlanRecovery:input_type -> chainlog.v1.PlanRecoveryRequest
+	28, // 19: chainlog.v1.AdminService.ListLiveGrants:input_type -> chainlog.v1.ListLiveGrantsRequest
+	22, // 20: chainlog.v1.AdminService.GetStoreSettings:input_type -> chainlog.v1.GetStoreSettingsRequest
+	24, // 21: chainlog.v1.AdminService.TakeOverStore:input_type -> chainlog.v1.TakeOverStoreRequest
+	26, // 22: chainlog.v1.AdminService.TransferLeadership:input_type -> chainlog.v1.TransferLeadershipRequest
+	1,  // 23: chainlog.v1.AdminService.GetStatus:output_type -> chainlog.v1.GetStatusResponse
+	10, // 24: chainlog.v1.AdminService.CompareChainHash:output_type -> chainlog.v1.CompareChainHashResponse
+	12, // 25: chainlog.v1.AdminService.CreateCheckpoint:output_type -> chainlog.v1.CreateCheckpointResponse
+	14, // 26: chainlog.v1.AdminService.Compact:output_type -> chainlog.v1.CompactResponse
+	16, // 27: chainlog.v1.AdminService.StoreRecords:output_type -> chainlog.v1.StoreRecordsResponse
+	18, // 28: chainlog.v1.AdminService.Recover:output_type -> chainlog.v1.RecoverResponse
+	21, // 29: chainlog.v1.AdminService.PlanRecovery:output_type -> chainlog.v1.PlanRecoveryResponse
+	29, // 30: chainlog.v1.AdminService.ListLiveGrants:output_type -> chainlog.v1.ListLiveGrantsResponse
+	23, // 31: chainlog.v1.AdminService.GetStoreSettings:output_type -> chainlog.v1.GetStoreSettingsResponse
+	25, // 32: chainlog.v1.AdminService.TakeOverStore:output_type -> chainlog.v1.TakeOverStoreResponse
+	27, // 33: chainlog.v1.AdminService.TransferLeadership:output_type -> chainlog.v1.TransferLeadershipResponse
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_admin_proto_init() }
@@ -2179,14 +2248,14 @@ func file_chainlog_v1_admin_proto_init() {
 	}
 	file_chainlog_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_chainlog_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_chainlog_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chainlog_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_admin_proto_rawDesc), len(file_chainlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -102,6 +102,9 @@ func (s *adminService) GetStatus(ctx context.Context, request *connect.Request[a
 		if status.Overload != nil && !isReader() {
 			status.Overload.Grants = nil
 		}
+		if status.LegalHolds != nil && !isReader() {
+			status.LegalHolds = nil
+		}
 		status.Problems = append(status.Problems, n.reads.ListRelayProblems(status.Shard, isReader)...)
 		response.Shards = append(response.Shards, status)
 	}

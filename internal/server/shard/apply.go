@@ -7,6 +7,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/replica"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
@@ -103,6 +104,11 @@ func (s *Runner) publishApplied() {
 	point := s.applier.GetPoint()
 	s.isPending.Store(s.inherits && s.applier.GetVerifier().GetInheritance().OpenedAt == 0)
 	s.hasHoldRule.Store(s.applier.GetVerifier().HasHoldRule())
+	if count, incompleteCount := s.applier.GetVerifier().GetLegalHolds().CountHolds(); count == 0 {
+		s.legalHolds.Store(nil)
+	} else {
+		s.legalHolds.Store(&api.LegalHoldCounts{Count: uint32(count), IncompleteCount: uint32(incompleteCount)})
+	}
 	if state := s.applier.GetVerifier(); s.epochs.Load() == nil || s.GetEpochNumber() != state.GetEpochNumber() {
 		s.epochs.Store(new(state.ListEpochs()))
 	}

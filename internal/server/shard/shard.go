@@ -26,6 +26,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/batch"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/internal/server/commit"
@@ -157,6 +158,8 @@ type Runner struct {
 	lacksBackfill atomic.Bool
 	// hasHoldRule is that of the applied state.
 	hasHoldRule atomic.Bool
+	// legalHolds is that of the applied state, or nil if it has none.
+	legalHolds atomic.Pointer[api.LegalHoldCounts]
 	// hasStoreFailed is set once the store lacks an applied record.
 	hasStoreFailed atomic.Bool
 	// ownerEpoch is the argument of the last SetOwnerEpoch.

@@ -126,7 +126,7 @@ func (s *Runner) GetStatus() *api.ShardStatus {
 		State: s.describeOwnState(current), ActiveSetIndex: uint32(current.ActiveSet - 1),
 		CompactedPosition: s.store.GetCompactedPosition(), FirstPosition: s.store.GetFirstPosition(),
 		Voters: s.listNodeNames(current.Voters), Problems: s.listProblems(current), SalvagedPosition: new(s.store.GetSalvagedPosition()),
-		HasHoldRule: s.hasHoldRule.Load(),
+		HasHoldRule: s.hasHoldRule.Load(), LegalHolds: s.legalHolds.Load(),
 	}
 	result.Epoch = s.GetEpochNumber()
 	result.Overload = s.queue.DescribeOverload()

@@ -82,6 +82,8 @@ type ShardStatus struct {
 	LacksHoldRule bool `json:"lacks_hold_rule,omitempty"`
 	// Upgrade is set for the registry in the status of a country below the latest feature level.
 	Upgrade *UpgradeStatus `json:"upgrade,omitempty"`
+
+	legalHolds *api.LegalHoldCounts
 }
 
 // IsFullyReplicated reports whether the shard has a leader, and all its replicas vote and hold the
@@ -183,6 +185,7 @@ func GetCountryStatus(ctx context.Context, logClient *client.Client, country str
 		}
 		statuses = append(statuses, status)
 	}
+	addLegalHoldProblems(statuses)
 	return statuses, nil
 }
 
@@ -194,7 +197,9 @@ func GetShardStatus(ctx context.Context, logClient *client.Client, name entry.Sh
 	}
 	cluster.compareHistories(ctx, logClient, shard)
 	cluster.refreshTrailingReplicas(ctx, logClient, shard)
-	return cluster.getShardStatus(shard), nil
+	statuses := []ShardStatus{cluster.getShardStatus(shard)}
+	addLegalHoldProblems(statuses)
+	return statuses[0], nil
 }
 
 // fetchShardState asks the shard's replicas about the shard.
@@ -263,6 +268,7 @@ func (s *clusterState) getShardStatus(shard registry.ShardDefinition) ShardStatu
 		if isLater && (status.Leader == "" || replica.isVoting()) {
 			status.Epoch, status.Position = replica.report.Epoch, replica.report.Position
 			copy(status.ChainHash[:], replica.report.ChainHash)
+			status.legalHolds = replica.report.LegalHolds
 			status.LacksHoldRule = !replica.report.HasHoldRule && s.registry.GetFeatureLevel() >= entry.KindHoldRule.GetFeatureLevel()
 		}
 	}

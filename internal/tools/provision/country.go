@@ -129,7 +129,7 @@ func (country *Country) buildRegistryGenesis(options CountryOptions, shards []en
 		ProvesFacts: level >= entry.FeatureLevelProvedFacts, HasHoldRule: level >= entry.FeatureLevelCustodyControls,
 	}
 	if template.HasHoldRule {
-		template.Creator.Permissions |= entry.PermissionHold
+		template.Creator.Permissions |= entry.PermissionHold | entry.PermissionLegalHold
 	}
 	if level != entry.FeatureLevelInitial {
 		changes = append(changes, entry.SetFeatureLevel{Level: level})
