@@ -2,6 +2,7 @@ package legalhold
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -14,7 +15,12 @@ import (
 // listRelated returns the keys that an event relates to its own, in one direction.
 type listRelated func(event *entry.Event) []string
 
+// listContainers also follows a link that does not count, which can only hold more.
 func listContainers(event *entry.Event) []string {
+	var link struct{ Packing struct{ Parent string } }
+	if event.Type == entry.LinkType && json.Unmarshal(event.Payload, &link) == nil && link.Packing.Parent != "" {
+		return []string{link.Packing.Parent}
+	}
 	if facts, _ := epcis.ParseFacts(event.Key, event.Payload); facts.Packing != 0 {
 		return []string{facts.Container}
 	}
