@@ -57,3 +57,25 @@ The cost is a longer queue where machines stall. With stalls of 15 ms in the sim
 - Letting a flow that is within its share go to the front of the round-robin starved the rest of 1,500 writers for 11 s, since everybody did so.
 - Turns of 64 KiB for any number of writers made a round take 9 s, in which each writer queued another such turn.
 - Without the Writer's rule for larger requests, three nodes on one core saved 15,000 to 22,000 a second against 25,000 to 28,000, in one run each, so it stays.
+
+## Background work
+
+History reads starved the appends of a node with one core: their handlers are goroutines like any other, and the one slot for bulk reads was the whole node.
+While a quarter of a node's appends are delayed, searches, reads and snapshot uploads are now paced by their threads' CPU time, down to a quarter of the cores (`admission/background.go`).
+Snapshot uploads also keep to the byte rate that already held for the disk's background work.
+
+400 callers read histories from three nodes of one core, beside 5,000 appends a second. Single runs on a busy machine; the range is over the seconds, in ms.
+
+| Design | Ack p50 | Ack p99 | Histories a second |
+|---|---|---|---|
+| Before | 68 to 367 | 123 to 605 | 157 to 389 |
+| Pacing by the delay of a replica's own appends | 38 to 74 | 115 to 168 | 131 to 355 |
+| A replica without writers also counts the rise of its lag behind log time, since the majority needs it | 26 to 66 | 77 to 203 | 157 to 404 |
+
+| Not built | Why |
+|---|---|
+| Slots for all reads | A search can wait for the object store, and would hold up the others. |
+| Pacing by elapsed time | It would charge that wait, and the contention itself. |
+| Reserving start times at arrival | Callers that time out would use up the share. |
+| The byte floor for reads | An upload counts as congestion, and many views that lag behind it need a multiple of the log's rate. |
+| Pacing snapshot uploads at all times | Starting views wait for those uploads. |

@@ -9,16 +9,13 @@
 //	Credit      tells a writer how much to send, so that the rest waits in the writer
 //	Node        divides the node between its shards, and slows background work
 //
-// Only Node.Yield reads a clock or blocks.
+// Only Node.Yield and Node.RunInBackground read a clock or block.
 package admission
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/ridgeway-exchange/chainlog/internal/wait"
 )
 
 const (
@@ -27,9 +24,6 @@ const (
 	eventOverheadBytes = 256
 	// nodeInterval is the period over which a Node measures its commit rate and counts its backlogged shards.
 	nodeInterval = 250 * time.Millisecond
-	// The floor of background work lets rewrites meet the erasure deadline, and uploads and backfills outpace the log.
-	minBackgroundBytesPerSecond = 32 << 20
-	backgroundCommitRatio       = 2
 )
 
 // ComputeCost returns the charge for an entry of byteCount bytes. All sizes and rates in this package count charged bytes.
@@ -50,6 +44,7 @@ type Node struct {
 	jitterMeter       jitterMeter
 	// backgroundTime is when the background work so far would have ended at the rate of its floor.
 	backgroundTime time.Time
+	cpuShare       cpuShare
 }
 
 // nodeLoad is what a Node counts in one interval.
@@ -59,6 +54,9 @@ type nodeLoad struct {
 	// sampleCount delays were measured, of which delayedCount exceeded their target.
 	sampleCount, delayedCount int
 }
+
+// hasDelays is a stricter test than isCongested, because a single task delays all others on its core.
+func (l nodeLoad) hasDelays() bool { return 4*l.delayedCount > l.sampleCount }
 
 func (l nodeLoad) isCongested() bool {
 	return 2*l.delayedCount > l.sampleCount || l.backloggedShardCount > 0
@@ -70,6 +68,7 @@ func (n *Node) lockAt(now time.Time) {
 	if elapsed := now.Sub(n.intervalStart); elapsed >= nodeInterval {
 		n.commitRate = float64(n.current.committedBytes) / elapsed.Seconds()
 		n.jitterMeter.endInterval()
+		n.cpuShare.adjust(n.current.hasDelays(), float64(elapsed/nodeInterval))
 		if n.intervalStart, n.previous, n.current = now, n.current, (nodeLoad{}); elapsed >= 2*nodeInterval {
 			n.previous = nodeLoad{}
 		}
@@ -85,13 +84,18 @@ func (n *Node) recordCommit(now time.Time, byteCount int64) {
 	n.committedBytes.Add(byteCount)
 }
 
-// recordSample counts the batch with ticket, which was applied at now, and returns the allowance for jitter.
-func (n *Node) recordSample(now time.Time, ticket Ticket, baseDelay time.Duration, isDelayed bool) time.Duration {
+func (n *Node) recordDelay(now time.Time, isDelayed bool) {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	if n.current.sampleCount++; isDelayed {
 		n.current.delayedCount++
 	}
+}
+
+// measureJitter takes the batch with ticket, which was applied at now, and returns the allowance for jitter.
+func (n *Node) measureJitter(now time.Time, ticket Ticket, baseDelay time.Duration) time.Duration {
+	n.lockAt(now)
+	defer n.mutex.Unlock()
 	n.jitterMeter.recordSample(now, ticket, baseDelay)
 	return n.jitterMeter.computeAllowance()
 }
@@ -113,27 +117,4 @@ func (n *Node) isCongested(now time.Time) bool {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	return n.previous.isCongested()
-}
-
-// Yield pauses a background task that has transferred byteCount bytes, if the node is congested and its background work
-// is above its floor. It returns early when the congestion or ctx ends. A nil Node never pauses.
-func (n *Node) Yield(ctx context.Context, byteCount int) {
-	if n == nil {
-		return
-	}
-	for deadline := n.chargeBackgroundWork(time.Now(), byteCount); ctx.Err() == nil && time.Now().Before(deadline) && n.isCongested(time.Now()); {
-		wait.Sleep(ctx, min(time.Until(deadline), nodeInterval))
-	}
-}
-
-// chargeBackgroundWork returns the time from which the node's background work is within its floor.
-func (n *Node) chargeBackgroundWork(now time.Time, byteCount int) time.Time {
-	n.lockAt(now)
-	defer n.mutex.Unlock()
-	if earliest := now.Add(-TargetDelay); !n.previous.isCongested() || n.backgroundTime.Before(earliest) {
-		n.backgroundTime = earliest
-	}
-	floor := max(minBackgroundBytesPerSecond, backgroundCommitRatio*n.commitRate)
-	n.backgroundTime = n.backgroundTime.Add(time.Duration(float64(byteCount) / floor * float64(time.Second)))
-	return n.backgroundTime
 }

@@ -85,7 +85,10 @@ type Queue[T Item] struct {
 	fairBytes int64
 	// turnBytes is what the first backlogged flow has received in its turn.
 	turnBytes int64
-	usage     usageInterval
+	// admittedAt is the time of the last Admit.
+	admittedAt time.Time
+	applyLag   applyLag
+	usage      usageInterval
 }
 
 // NewQueue returns the queue of one of node's shards.
@@ -230,6 +233,7 @@ func (b *Batch[T]) isFull() bool { return b.ByteCount >= b.MaxBytes || b.EventCo
 // Admit replaces the content of batch by the next entries. Each is in flight until its Release.
 func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 	q.advanceUsage(now)
+	q.admittedAt = now
 	batch.Items, batch.ByteCount, batch.EventCount, batch.PacingInterval = batch.Items[:0], 0, 0, 0
 	if batch.Ticket = (Ticket{admittedAt: now, releasedBytes: q.window.releasedBytes, committedBytes: q.window.node.committedBytes.Load()}); !q.IsWindowFull() {
 		batch.Ticket.probeNumber = q.window.probeNumber
@@ -362,5 +366,8 @@ func (q *Queue[T]) RecordSample(now time.Time, ticket Ticket, wasApplied bool) {
 // RecordCommit counts byteCount applied bytes of any replica's entries. timestamp is their log time.
 func (q *Queue[T]) RecordCommit(now time.Time, byteCount, timestamp int64) {
 	q.window.node.recordCommit(now, byteCount)
+	if isDelayed := q.applyLag.recordApply(now, timestamp); now.Sub(q.admittedAt) > nodeInterval && q.inFlightBytes == 0 {
+		q.window.node.recordDelay(now, isDelayed)
+	}
 	q.window.advancePeriod(now, timestamp)
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 )
 
 const entryBytes = 1500
@@ -260,21 +258,6 @@ func TestInteractiveEntryPassesABacklogAndARevocationPassesBoth(t *testing.T) {
 	if !isAdmitted(Charge{Bytes: entryBytes, Grant: 1, IsUrgent: true}, 1) {
 		t.Fatal("a revocation waits")
 	}
-}
-
-func TestBackgroundWorkKeepsItsFloorOnlyWhileTheNodeIsCongested(t *testing.T) {
-	testutil.RunBubble(t, func(t *testing.T) {
-		var node Node
-		node.recordSample(time.Now(), Ticket{}, 0, true)
-		time.Sleep(nodeInterval)
-		for _, expected := range []time.Duration{time.Second/8 - TargetDelay, 0} {
-			startTime := time.Now()
-			if node.Yield(t.Context(), minBackgroundBytesPerSecond/8); time.Since(startTime) != expected {
-				t.Errorf("Yield took %s, expected %s", time.Since(startTime), expected)
-			}
-			time.Sleep(nodeInterval)
-		}
-	})
 }
 
 func TestSlowStartMultipliesOnlyTheBytesOfBacklogs(t *testing.T) {

@@ -126,7 +126,9 @@ func (w *window) recordSample(now time.Time, ticket Ticket) {
 			w.baseDelay, w.drainedDelay, w.probeNumber = min(w.periodMinDelay, max(w.drainedDelay, w.baseDelay)), w.periodMinDelay, 0
 		}
 	}
-	w.jitter = w.node.recordSample(now, ticket, w.baseDelay, w.delay-w.baseDelay > w.getTargetDelay())
+	// Background work causes stalls too, so the allowance for them does not count here.
+	w.node.recordDelay(now, w.delay-w.baseDelay > max(TargetDelay, w.baseDelay))
+	w.jitter = w.node.measureJitter(now, ticket, w.baseDelay)
 	hasBacklog, hasQueue := now.Sub(w.backloggedAt) <= restartTime+w.delay, w.delay-w.baseDelay > w.getTargetDelay()/2
 	switch {
 	case !hasBacklog:

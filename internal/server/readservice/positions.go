@@ -52,7 +52,7 @@ func (h readHandler) FindPositions(ctx context.Context, request *connect.Request
 	if limit > defaultFindLimit || len(list.Selector.KeyHashes) > 0 {
 		err = h.RunBulk(ctx, read)
 	} else {
-		_, err = read()
+		err = h.runSmallRead(ctx, read)
 	}
 	if err != nil {
 		return nil, shard.convertError(err)

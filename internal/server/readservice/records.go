@@ -55,8 +55,12 @@ func (h readHandler) FindRecords(ctx context.Context, request *connect.Request[a
 		return nil, err
 	}
 	limit := min(int(cmp.Or(request.Msg.Limit, defaultFindLimit)), maxFindLimit)
-	// One position past the limit tells whether another call is needed.
-	positions, err := shard.findPositions(selector, max(request.Msg.FromPosition, 1), cmp.Or(request.Msg.ToPosition, head.size), limit+1)
+	var positions []uint64
+	err = h.runSmallRead(ctx, func() (_ int, err error) {
+		// One position past the limit tells whether another call is needed.
+		positions, err = shard.findPositions(selector, max(request.Msg.FromPosition, 1), cmp.Or(request.Msg.ToPosition, head.size), limit+1)
+		return 0, err
+	})
 	if err != nil {
 		return nil, shard.convertError(err)
 	}
@@ -133,7 +137,7 @@ func (s *ServedShard) readRecords(ctx context.Context, treeSize uint64, position
 	if len(positions) > maxInteractiveRecords {
 		err = s.service.RunBulkFrom(ctx, s.store, slices.Min(positions), read)
 	} else {
-		_, err = read()
+		err = s.service.runSmallRead(ctx, read)
 	}
 	return records, s.convertError(err)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
+	"github.com/ridgeway-exchange/chainlog/internal/server/admission"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 )
 
@@ -65,12 +66,15 @@ type Options struct {
 	EgressBytesPerSecond int64
 	// BulkBytesPerSecond limits reads of history and of snapshots.
 	BulkBytesPerSecond int64
+	// Admission, if not nil, slows searches and bulk work while appends are delayed.
+	Admission *admission.Node
 }
 
 // Service serves the shards that were added to it. It is safe for concurrent use.
 type Service struct {
-	backend Backend
-	tails   *feed.Server
+	backend   Backend
+	tails     *feed.Server
+	admission *admission.Node
 
 	// bulkRate and bulkSlots bound the bandwidth and the processors of bulk reads,
 	// so that they starve neither appends nor live tails.
@@ -88,6 +92,7 @@ func New(backend Backend, options Options) *Service {
 	bulkBytesPerSecond := cmp.Or(options.BulkBytesPerSecond, DefaultBulkBytesPerSecond)
 	return &Service{
 		backend:     backend,
+		admission:   options.Admission,
 		tails:       feed.NewServer(options.EgressBytesPerSecond),
 		bulkRate:    rate.NewLimiter(rate.Limit(bulkBytesPerSecond), transport.MaxMessageBytes),
 		objectSlots: semaphore.NewWeighted(int64(max(minObjectReadCount, runtime.GOMAXPROCS(0)/2))),
@@ -169,6 +174,24 @@ func (s *Service) RunBulk(ctx context.Context, read func() (int, error)) error {
 	return s.runInSlot(ctx, s.bulkSlots, read)
 }
 
+// RunUpload is RunBulk for store, which takes an upload of byteCount bytes. While appends queue, it delays the response, and so the next upload.
+func (s *Service) RunUpload(ctx context.Context, byteCount int, store func() error) error {
+	err := s.RunBulk(ctx, func() (int, error) { return byteCount, store() })
+	s.admission.Yield(ctx, byteCount)
+	return err
+}
+
+// runSmallRead runs read, which needs no slot, within the share of the CPU that appends leave.
+func (s *Service) runSmallRead(ctx context.Context, read func() (int, error)) error {
+	_, err := s.runInBackground(ctx, false, read)
+	return err
+}
+
+func (s *Service) runInBackground(ctx context.Context, isBulk bool, read func() (int, error)) (byteCount int, err error) {
+	waitErr := s.admission.RunInBackground(ctx, isBulk, func() { byteCount, err = read() })
+	return byteCount, cmp.Or(waitErr, err)
+}
+
 // RunBulkFrom is RunBulk for a read of store whose lowest position is from.
 func (s *Service) RunBulkFrom(ctx context.Context, store *storage.ShardStore, from uint64, read func() (int, error)) error {
 	if from <= store.GetEvictedPosition() {
@@ -182,7 +205,7 @@ func (s *Service) runInSlot(ctx context.Context, slots *semaphore.Weighted, read
 		return err
 	}
 	defer slots.Release(1)
-	byteCount, err := read()
+	byteCount, err := s.runInBackground(ctx, true, read)
 	if err != nil {
 		return err
 	}

@@ -122,11 +122,11 @@ func (h handler) PutChunk(ctx context.Context, request *connect.Request[api.PutC
 		return nil, err
 	}
 	upload.mayReuseRows = h.hasSpareSpace()
-	err = h.reads.RunBulk(ctx, func() (_ int, err error) {
+	err = h.reads.RunUpload(ctx, delta.GetSize(), func() (err error) {
 		if upload.changed, upload.unchangedKeys, err = delta.Decode(); err != nil {
-			return 0, entry.Errorf(entry.CodeInvalidArgument, "chunk of %d bytes is invalid: %v", delta.GetSize(), err)
+			return entry.Errorf(entry.CodeInvalidArgument, "chunk of %d bytes is invalid: %v", delta.GetSize(), err)
 		}
-		return delta.GetSize(), stored.putChunk(served.GetStore(), upload)
+		return stored.putChunk(served.GetStore(), upload)
 	})
 	return connect.NewResponse(&api.PutChunkResponse{}), err
 }
