@@ -84,7 +84,7 @@ type ShardStatus struct {
 	Position uint64 `json:"position"`
 	// Staleness bounds the age of the oldest saved entry that the view lacks. Up to 11 s is normal.
 	Staleness time.Duration `json:"staleness_nanoseconds"`
-	// IsBehind reports that the view has known of an entry for half a second without applying it, and has not caught up since.
+	// IsBehind is client.Consumer.IsBehind: an entry has waited for half a second, and the view has not caught up since.
 	IsBehind bool `json:"is_behind,omitempty"`
 	Progress
 	// StoredRowCount includes rows whose events were all erased one by one, but not those of erased keys.

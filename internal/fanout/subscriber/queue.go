@@ -16,6 +16,10 @@ const (
 	// maxTakenBytes is about the most that TakePages returns. Pages that queue up are verified as one
 	// batch, so a consumer that falls behind becomes more efficient.
 	maxTakenBytes = 1 << 20
+	// From deepQueueBytes of ready pages on, it returns maxDeepTakenBytes, whose signatures suffice for the batch equation.
+	// A shorter backlog would not repay the first touch of such a batch's memory (journal/decisions/batch-equation.md).
+	deepQueueBytes    = 24 << 20
+	maxDeepTakenBytes = 16 << 20
 	// maxQueuedBytes bounds the compressed pages from stripes, which never wait for the consumer. Further ones are dropped, and
 	// repaired later. A consumer that catches up keeps them, so that its stream need only fill the gap (journal/decisions/catch-up.md).
 	maxQueuedBytes = 512 << 20
@@ -109,6 +113,16 @@ func (q *pageQueue) hasReadyPages() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.ready) > 0
+}
+
+// getTakeLimit returns the bytes at which the next batch ends.
+func (q *pageQueue) getTakeLimit() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.readyBytes >= deepQueueBytes {
+		return maxDeepTakenBytes
+	}
+	return maxTakenBytes
 }
 
 // takeNext removes the first ready page.
