@@ -51,6 +51,19 @@ An equation therefore takes at least 8,192 entries, and is used only if at least
 Wrong guess: that the isolated gain would carry over. While other threads share the core, the separate checks' cache misses overlap with their work, and only the arithmetic counts.
 In the run with 1.00, the equation took 1.46 s against 1.32: the square roots 0.60, the additions 0.41.
 
+## The size of a batch
+
+Twelve views ran at once on an otherwise idle 32-core machine, each with two processors: two copies of each variant, in three runs. The mean µs an event, and the range of page faults an event:
+
+| Batches of up to | 12,000 behind: AVX2, IFMA | Faults | 60,000 behind: AVX2, IFMA | Faults |
+|---|---|---|---|---|
+| 1 MiB, so no equation | 13.3, 12.9 | 0.00 to 0.02 | 13.2, 13.2 | 0.03 to 0.04 |
+| 14 MiB | 13.3, 13.1 | 0.05 to 0.09 | 12.3, 12.4 | 0.06 to 0.09 |
+| 28 MiB | 13.2, 13.0 | 0.05 to 0.10 | 12.2, 12.2 | 0.09 to 0.13 |
+
+So a deep backlog gains 6 to 8%, and a short one nothing. Large batches also touch about 160 MB of heap once, which takes 0.7 s at 17 µs a page. A consumer therefore takes 16 MiB only while
+at least 24 MiB of compressed pages wait, about a second of the busiest shard. A stream of whole pages stops at 1 MiB, so a replay from a replica gets no equation.
+
 ## Verdicts
 
 With the factor 8, the equation is ZIP-215's own, so it accepts small-order components and non-canonical encodings, as the library does. `TestEquationAcceptsExactlyTheLibrarysValidBatches` compares
