@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/viewsource"
 )
@@ -139,4 +142,25 @@ func TestCloseWritesNoLargeSharedRowsOnceTheShardHasASnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStatusReportsAViewThatAppliesTooSlowly(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		cluster := fakecluster.StartInVirtualTime(t, 3)
+		var applyTime atomic.Int64
+		options := Options{Logger: slog.New(slog.DiscardHandler), OnReadable: func(entry.ShardName, uint64) { time.Sleep(time.Duration(applyTime.Load())) }}
+		v := testutil.Must(Open(t.Context(), cluster.NewClient(cluster.Country.AdminSigner), newTrailDefinition(), []entry.ShardName{testShard}, options))
+		defer func() { _ = v.Close() }()
+		testutil.RequireNoError(t, v.WaitUntilReady(t.Context()))
+		for _, duration := range []time.Duration{0, 5 * time.Second, 0} {
+			applyTime.Store(int64(duration))
+			for range 100 {
+				cluster.Log.Admin.AppendEvent("plain", "k", "a")
+				time.Sleep(100 * time.Millisecond)
+			}
+			if status := v.GetStatus()[0]; status.IsBehind != (duration != 0) {
+				t.Errorf("a view that takes %s for each batch has the status %+v", duration, status)
+			}
+		}
+	})
 }
