@@ -25,7 +25,12 @@ const (
 // AppendEntries signs entries of any kind with the Client's key, and appends them in order. It
 // returns one result for each. A refused entry does not stop those after it.
 func (c *Client) AppendEntries(ctx context.Context, shard entry.ShardName, entries ...entry.Entry) []Result {
-	writer := c.NewWriter(shard, WriterOptions{isDirect: true})
+	return AppendEntriesUnder(ctx, c, shard, 0, entries...)
+}
+
+// AppendEntriesUnder is [Client.AppendEntries] with WriterOptions.Grant.
+func AppendEntriesUnder(ctx context.Context, c *Client, shard entry.ShardName, grant uint64, entries ...entry.Entry) []Result {
+	writer := c.NewWriter(shard, WriterOptions{Grant: grant, isDirect: true})
 	results := make([]Result, len(entries))
 	var pacer erasurePacer
 	for i := range entries {

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -76,29 +75,6 @@ func TestRotateAndRevokeCoverEveryGrantOfAKey(t *testing.T) {
 	grants, err := admin.ListGrants(t.Context(), shard, oldKey)
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "grants of the old key", len(grants), 0)
-}
-
-func TestErasureCoversKeysInBulkAndSingleEvents(t *testing.T) {
-	f := newFixture(t, 1)
-	last := f.scanner.AppendEvent("scan", fmt.Sprint("key", 2*entry.MaxTargets), "in bulk")
-	pair := f.scanner.AppendEvents(f.scanner.NewEvent("scan", "pair", "kept"), f.scanner.NewEvent("scan", "pair", "single"))
-	admin := f.NewClient(f.Country.AdminSigner)
-	var keys [][]byte
-	for _, key := range makePayloads("key", 2*entry.MaxTargets+1) {
-		keys = append(keys, []byte(key))
-	}
-	results, err := admin.Erase(t.Context(), shard, keys...)
-	testutil.RequireNoError(t, err)
-	requireAllSaved(t, results, 3)
-
-	_, err = admin.PlanEventErasure(t.Context(), shard, last, 1)
-	testutil.RequireCode(t, err, entry.CodeNotFound)
-	entries, err := admin.PlanEventErasure(t.Context(), shard, pair, 1)
-	testutil.RequireNoError(t, err)
-	testutil.RequireCode(t, f.client.AppendEntries(t.Context(), shard, entries...)[0].Err, entry.CodePermissionDenied)
-	requireAllSaved(t, admin.AppendEntries(t.Context(), shard, entries...), 1)
-	f.Log.Compact()
-	f.requirePayloads("", "kept", "")
 }
 
 func TestConfigureUpdatesTheClientsRegistry(t *testing.T) {
@@ -183,18 +159,5 @@ func TestNewBrokerGrantsWhileOneReplicaLacksHistoryAndAnotherIsDown(t *testing.T
 		requireEqual(t, "count of accepted grants", len(accepted), 1)
 		grant := entry.Grant{PublicKey: entry.GenerateSigner().GetPublicKey(), Subject: "gate", Permissions: entry.PermissionAppend}
 		testutil.RequireNoError(t, brokerClient.Grant(t.Context(), shard, grant)[0].Err)
-	})
-}
-
-func TestUnconfirmedHeadDoesNotProveThatAnEventIsAbsent(t *testing.T) {
-	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-		admin, position := f.NewClient(f.Country.AdminSigner), f.Log.GetPosition()+1
-		_, err := admin.PlanEventErasure(t.Context(), shard, position, 0)
-		testutil.RequireCode(t, err, entry.CodeNotFound)
-		for _, node := range f.Nodes[1:] {
-			node.SetBehavior(fakecluster.Behavior{IsDown: true})
-		}
-		_, err = admin.PlanEventErasure(withTimeout(t, 5*time.Second), shard, position, 0)
-		testutil.RequireCode(t, err, entry.CodeNoQuorum)
 	})
 }

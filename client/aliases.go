@@ -26,7 +26,7 @@ func (c *Client) FindUnlistedSpellings(ctx context.Context, shard entry.ShardNam
 	if err != nil || !hadLevel1 {
 		return nil, err
 	}
-	links := slices.DeleteFunc(normalizeKeys(keys), func(link string) bool { return !epcis.HasUnlistedSpellings(link) })
+	links := slices.DeleteFunc(spelling.NormalizeKeys(keys), func(link string) bool { return !epcis.HasUnlistedSpellings(link) })
 	if len(links) == 0 {
 		return nil, nil
 	}
@@ -43,7 +43,7 @@ func (c *Client) FindUnlistedSpellings(ctx context.Context, shard entry.ShardNam
 		for _, link := range part {
 			isRequested[entry.HashKey(shardID, []byte(spelling.GetAliasKey(shardID, link)))] = true
 		}
-		for record, err := range c.FindRecords(ctx, shard, Query{keyHashes: slices.Collect(maps.Keys(isRequested)), AllowIncomplete: options.AllowIncomplete, RequiresAliases: true}) {
+		for record, err := range c.FindRecords(ctx, shard, Query{KeyHashes: slices.Collect(maps.Keys(isRequested)), AllowIncomplete: options.AllowIncomplete, RequiresAliases: true}) {
 			if err != nil {
 				return nil, err
 			}
@@ -87,28 +87,4 @@ func findAllSpellings(ctx context.Context, c *Client, shard entry.ShardName, key
 	}
 	derived, err := listDerivedSpellings(ctx, c, shard, keys)
 	return slices.Compact(slices.Sorted(slices.Values(append(derived, unlisted...)))), err
-}
-
-// listAliasTargets returns the targets that erase the aliases of the shipments of unlisted, a result of FindUnlistedSpellings.
-func listAliasTargets(shardID entry.Hash, unlisted []string) (targets []entry.Target) {
-	for _, link := range slices.Compact(slices.Sorted(slices.Values(normalizeKeys(unlisted)))) {
-		targets = append(targets, entry.Target{KeyHash: entry.HashKey(shardID, []byte(spelling.GetAliasKey(shardID, link)))})
-	}
-	return targets
-}
-
-// checkNotAliasKey refuses the erasure of an alias key by itself, which would hide the events of its spellings.
-func checkNotAliasKey(key string) error {
-	if spelling.IsAliasKey(key) {
-		return entry.Errorf(entry.CodeUnsafeChange, "key %q records the other spellings of a shipment; erase that shipment's key, which includes them", key)
-	}
-	return nil
-}
-
-// checkNotAlias is checkNotAliasKey for the event at index of record.
-func checkNotAlias(shardID entry.Hash, record *Record, index int) error {
-	if event := &record.Entry.Events[index]; record.Rejected == nil && spelling.IsAlias(shardID, event) {
-		return entry.Errorf(entry.CodeUnsafeChange, "event %d at position %d is an alias, by which readers find the events of key %q; erase that whole key, which includes the alias", index, record.Position, event.Payload)
-	}
-	return nil
 }

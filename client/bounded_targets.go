@@ -27,7 +27,7 @@ func ExpandBoundedTargets(ctx context.Context, c *Client, shard entry.ShardName,
 		if from > to || len(hasLaterEvent) == 0 {
 			return nil
 		}
-		query := Query{keyHashes: slices.Collect(maps.Keys(hasLaterEvent)), From: from, To: to, AllowIncomplete: options.AllowIncomplete}
+		query := Query{KeyHashes: slices.Collect(maps.Keys(hasLaterEvent)), From: from, To: to, AllowIncomplete: options.AllowIncomplete}
 		for found, err := range c.FindRecords(ctx, shard, query) {
 			if err != nil {
 				return err

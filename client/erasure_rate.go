@@ -62,7 +62,7 @@ func (p *erasurePacer) waitToSend(ctx context.Context, content *entry.Entry) {
 }
 
 // submitPaced is Submit at the rate of an erasurePacer, with the conditions of tombstones.
-func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry) (results []Result, hasFailedCondition bool) {
+func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries []*entry.Entry) (results []Result) {
 	signed := make([]signedEntry, len(entries))
 	for index, content := range entries {
 		signed[index].data = content.Encode()
@@ -72,9 +72,7 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 	}
 	submitPart := func(part []signedEntry) []Result {
 		request := submission{client: c, shard: shard, entries: part, isAmbiguous: slices.Repeat([]bool{true}, len(part))}
-		partResults := request.submitAll(ctx)
-		hasFailedCondition = hasFailedCondition || request.refusal != nil && request.refusal.Code == entry.CodeUnsafeChange
-		return partResults
+		return request.submitAll(ctx)
 	}
 	var pacer erasurePacer
 	for index := 0; index < len(entries)-1 && entries[index].Tombstone != nil; index++ {
@@ -84,6 +82,12 @@ func (c *Client) submitPaced(ctx context.Context, shard entry.ShardName, entries
 		}
 		pacer.addResult(results[index])
 	}
-	results = append(results, submitPart(signed[len(results):])...)
-	return results, hasFailedCondition
+	return append(results, submitPart(signed[len(results):])...)
+}
+
+func getErasureCondition(content *entry.Entry) *entry.ErasureCondition {
+	if content.Tombstone == nil {
+		return nil
+	}
+	return content.Tombstone.Condition
 }

@@ -2,12 +2,9 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"go.etcd.io/bbolt"
-
-	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // SetLeaderLookupTimeout must precede the first Consumer.
@@ -88,10 +85,4 @@ func (o *Outbox) DowngradeRequeuedKeys() error {
 		}
 		return err
 	})
-}
-
-// ListBoundedTargets returns the events that the last resort for a continuously written key erases.
-func (c *Client) ListBoundedTargets(ctx context.Context, shard entry.ShardName, keyHash entry.KeyHash) ([]entry.Target, error) {
-	packings, others, err := c.listBoundedTargets(ctx, shard, entry.Target{KeyHash: keyHash})
-	return append(packings, others...), err
 }

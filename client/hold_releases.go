@@ -94,7 +94,7 @@ func (c *Client) findOverflowEvents(ctx context.Context, shard entry.ShardName, 
 	var openNames []string
 	grants := GrantCache{holdRule: holdRuleCache{allowsIncomplete: bound.AllowIncomplete}}
 	isOverflow, getName := map[entry.Target]bool{}, func(name string) string { return name }
-	query := Query{keyHashes: []entry.KeyHash{keyHash}, To: bound.To, AllowIncomplete: bound.AllowIncomplete}
+	query := Query{KeyHashes: []entry.KeyHash{keyHash}, To: bound.To, AllowIncomplete: bound.AllowIncomplete}
 	erasedThrough, err := findKeyBound(ctx, c, shard, keyHash, query)
 	if err != nil {
 		return nil, err

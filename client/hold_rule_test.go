@@ -138,16 +138,3 @@ func TestWriterWithoutThePermissionLosesOnlyItsHold(t *testing.T) {
 	testutil.RequireCode(t, err, entry.CodeTypeNotAllowed)
 	requireEqual(t, "grant of a plain release", f.appendType(writer, "released").Grant, f.scanner.Grant)
 }
-
-func TestErasureRespectsAHoldThatAPlainReleaseHasNotLifted(t *testing.T) {
-	f := newFixture(t, 1)
-	admin := f.NewClient(f.Country.AdminSigner)
-	f.Log.StartHoldRule(f.Log.Admin)
-	f.Log.Admin.AppendEvent("customs_hold", "box", "")
-	f.scanner.AppendEvent("released", "box", "")
-	_, err := admin.PlanErasure(t.Context(), shard, []byte("box"))
-	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
-	f.Log.Admin.AppendEvent("released", "box", "")
-	_, err = admin.PlanErasure(t.Context(), shard, []byte("box"))
-	testutil.RequireNoError(t, err)
-}

@@ -56,8 +56,8 @@ func (c *Client) resolveQuery(ctx context.Context, shard entry.ShardName, query 
 		scope.Selector = proof.NewKeySetSelector([]entry.KeyHash{entry.HashKey(shardID, query.Key), entry.HashKey(shardID, canonical)})
 	case len(query.Key) > 0:
 		scope.Selector = proof.Selector{KeyHash: entry.HashKey(shardID, query.Key)}
-	case len(query.keyHashes) > 0:
-		scope.Selector = proof.NewKeySetSelector(query.keyHashes)
+	case len(query.KeyHashes) > 0:
+		scope.Selector = proof.NewKeySetSelector(query.KeyHashes)
 	case len(query.Keys) > proof.MaxSelectorKeys:
 		return scope, entry.Errorf(entry.CodeInvalidArgument, "the query has %d keys; the limit is %d", len(query.Keys), proof.MaxSelectorKeys)
 	case len(query.Keys) > 0:

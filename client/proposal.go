@@ -16,9 +16,6 @@ type Proposal struct {
 	Entries []ProposedEntry
 	// Scope is what the entries are meant to cover. It is not signed, and SubmitProposal does not check it.
 	Scope ProposalScope
-
-	// hasFailedCondition reports that a shard has answered the latest SubmitProposal with entry.CodeUnsafeChange.
-	hasFailedCondition bool
 }
 
 // ProposalScope lets 'chainlog submit' check for the shards and grants that were added while the root keys signed.
@@ -161,21 +158,19 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *Proposal) []Resul
 			indexes[proposed.Shard] = append(indexes[proposed.Shard], i)
 		}
 	}
-	failedConditions := MapShards(slices.Collect(maps.Keys(indexes)), func(shard entry.ShardName) bool {
+	MapShards(slices.Collect(maps.Keys(indexes)), func(shard entry.ShardName) (_ struct{}) {
 		var entries []*entry.Entry
 		for _, index := range indexes[shard] {
 			entries = append(entries, &proposal.Entries[index].Entry)
 		}
-		shardResults, hasFailedCondition := c.submitPaced(ctx, shard, entries)
-		for i, result := range shardResults {
+		for i, result := range c.submitPaced(ctx, shard, entries) {
 			if i > 0 && result.Outcome == Unknown && results[indexes[shard][i-1]].Outcome == Refused && continuesSession(entries[i-1].Encode(), entries[i].Encode()) {
 				result = newFailedResult(entry.Errorf(entry.CodeSequenceGap, "entry %d was refused before this one", indexes[shard][i-1]), false)
 			}
 			results[indexes[shard][i]] = result
 		}
-		return hasFailedCondition
+		return
 	})
-	proposal.hasFailedCondition = slices.Contains(failedConditions, true)
 	revocations := map[entry.Hash]*entry.Entry{}
 	for _, proposed := range proposal.Entries {
 		if proposed.Entry.RevokeKey != nil && !hasFailure(results) {

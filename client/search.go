@@ -25,8 +25,8 @@ type Query struct {
 	ExactSpelling bool
 	// Keys selects the entries of any of up to proof.MaxSelectorKeys keys, exactly as they are spelled, if Key is empty.
 	Keys [][]byte
-	// keyHashes is Keys for a caller that has only their hashes.
-	keyHashes []entry.KeyHash
+	// KeyHashes is Keys for a caller that has only their hashes.
+	KeyHashes []entry.KeyHash
 	// isOwn makes a history read only the entries of an OwnReader.
 	isOwn bool
 	// Kind selects the entries of a kind other than entry.KindEvents, if Key and Keys are empty.
@@ -44,7 +44,7 @@ type Query struct {
 
 // WithKeyHashes returns q for the entries of up to proof.MaxSelectorKeys keys of which the caller has only the hashes.
 func (q Query) WithKeyHashes(keyHashes []entry.KeyHash) Query {
-	q.keyHashes = keyHashes
+	q.KeyHashes = keyHashes
 	return q
 }
 

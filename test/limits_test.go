@@ -80,7 +80,7 @@ func TestEntriesAtEveryLimitReachEveryInterface(t *testing.T) {
 		events = append(events, entry.Event{Type: longestType, Key: keys[index]})
 	}
 	erasedPosition := appendEntries(t, deepest, 1, func(int) entry.Entry { return entry.Entry{Kind: entry.KindEvents, Events: events} })
-	tombstones := testutil.Must(c.Client.PlanErasure(t.Context(), "nl/rtm", keys...))
+	tombstones := c.NewKeyTombstones("nl/rtm", keys...)
 	appendEntries(t, c.Client, len(tombstones), func(index int) entry.Entry { return tombstones[index] })
 	const largeGrantCount = 2100
 	holderKey := entry.GenerateSigner().GetPublicKey()

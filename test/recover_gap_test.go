@@ -49,7 +49,8 @@ func TestAcceptedGapKeepsAnEventWhoseTombstoneWasRefused(t *testing.T) {
 	receipts := appendForReceipts(t, cluster, 3)
 	cluster.CreateGap(func() {
 		ctx := harness.NewContext(t)
-		tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, "nl/rtm", []byte("held")))
+		tombstones := cluster.NewKeyTombstones("nl/rtm", []byte("held"))
+		tombstones[0].Tombstone.Condition = &entry.ErasureCondition{Position: testutil.Must(cluster.Client.GetConfirmedHead(ctx, "nl/rtm", 0)).Size}
 		cluster.MustRun(`{"key":"held","type":"customs_hold","payload":"held-payload"}`, "append", "nl/rtm")
 		testutil.RequireCode(t, cluster.Client.AppendEntries(ctx, "nl/rtm", tombstones...)[0].Err, entry.CodeConditionFailed)
 		cluster.MustRun(`{"key":"probe","type":"gate_in","payload":"probe-payload"}`, "append", "nl/rtm")

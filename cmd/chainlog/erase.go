@@ -13,6 +13,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
@@ -23,11 +24,12 @@ type eraseOptions struct {
 	index     int
 	keyHash   string
 	// hasPosition and hasIndex report that the flags were given.
-	hasPosition, hasIndex bool
-	isDryRun              bool
-	preparePath           string
-	removableHolds        []string
-	isPortOnly            bool
+	hasPosition, hasIndex  bool
+	isDryRun               bool
+	preparePath            string
+	removableHolds         []string
+	isPortOnly             bool
+	keepsLinks, dropsLinks bool
 }
 
 func newEraseCommand(app *application) *cobra.Command {
@@ -45,8 +47,13 @@ merges. If a port's key also has events in its country's shard, name that shard 
 --from-file reads one key a line, as text, as a JSON string or as a JSON object with a "key". Or it
 reads one event a line, with "position" and "index" as 'chainlog history --json' prints them.
 
-It refuses to change which open customs holds a key has, its own or its containers', unless --remove-hold
-names each of them. That check needs the read permission, and --remove-hold the permission hold.
+The erasure of single events keeps links: new events with only the holder, container and time, so that
+custody stays as it was. That needs append for the type chainlog.link. Use --no-links if the holder or
+container is the personal data.
+
+An erasure without links is refused if 'chainlog get' shows a hold that it can remove, unless --remove-hold
+names that hold. The check needs the read permission, and --remove-hold the permission hold.
+Events that arrive after the check stay. If the command is interrupted, run it again.
 
 It prints how many events each stored key matched, and a receipt for each tombstone. It warns of a
 key without events, and of each other key that keeps a copy of an erased EPCIS event. If no key
@@ -68,6 +75,9 @@ matches, it appends nothing and exits with 3, unless a lost node may have events
 	flags.IntVar(&options.index, "index", 0, "index `I` of the event in that entry, from 0; required if it has several")
 	flags.StringVar(&options.keyHash, "key-hash", "", "the event's key `HASH`, which status names if the entry cannot be read")
 	flags.BoolVar(&options.isPortOnly, "port-only", false, "keep the keys' events in the shard of a port's country")
+	flags.BoolVar(&options.keepsLinks, "keep-links", false, "keep the keys with their holds, holders and containers; the default for single events")
+	flags.BoolVar(&options.dropsLinks, "no-links", false, "also erase the holders and containers that the events name; the default for keys")
+	command.MarkFlagsMutuallyExclusive("keep-links", "no-links")
 	addRemoveHoldFlag(command, &options.removableHolds)
 	addPrepareFlag(command, &options.preparePath)
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print what would be erased, and append nothing")
@@ -98,16 +108,8 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 			return newUsageError(`a key in %s has "shard" %s, but the command erases each key in %v; name only that shard, or remove the member`, options.inputPath, shard, request.Shards)
 		}
 	}
-	// The root keys, which sign a prepared file, have the permission hold.
-	if !options.isDryRun && options.preparePath == "" {
-		if err := cmp.Or(request.RemovableHolds.ValidateTypes(), cmp.Or(client.MapShards(request.Shards, func(shard entry.ShardName) error {
-			return request.RemovableHolds.CheckPermission(ctx, logClient, shard)
-		})...)); err != nil {
-			return err
-		}
-	}
 	keys := request.Keys
-	plans, err := logClient.PlanErasureRequest(ctx, request)
+	plans, err := erasure.Plan(ctx, logClient, request)
 	if err != nil {
 		return err
 	}
@@ -119,7 +121,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 			app.printNotice("A node may keep records of %s that a recovery gave up, so the erasure there also covers the keys without events.", plan.Shard)
 		}
 	}
-	unmatchedKeys := client.ListUnmatchedKeys(keys, plans)
+	unmatchedKeys := erasure.ListUnmatchedKeys(keys, plans)
 	for _, key := range unmatchedKeys {
 		app.printNotice("warning: key %q matches no event in %s", key, pattern)
 	}
@@ -133,7 +135,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 }
 
 // applyErasure reports plans, which is parallel to request.Shards, and appends or prepares their tombstones.
-func (app *application) applyErasure(ctx context.Context, pattern string, request *client.ErasureRequest, plans []client.ErasurePlan, options eraseOptions) error {
+func (app *application) applyErasure(ctx context.Context, pattern string, request *erasure.Request, plans []erasure.ShardPlan, options eraseOptions) error {
 	for _, plan := range plans {
 		if options.isDryRun {
 			if plan.SearchErr != nil {
@@ -144,7 +146,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 		app.printErasurePlan(plan)
 	}
 	shards := request.Shards
-	getPlan := func(shard entry.ShardName) *client.ErasurePlan { return &plans[slices.Index(shards, shard)] }
+	getPlan := func(shard entry.ShardName) *erasure.ShardPlan { return &plans[slices.Index(shards, shard)] }
 	switch {
 	case options.isDryRun:
 		app.printText("dry run: nothing was erased")
@@ -152,32 +154,30 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 	case options.preparePath != "":
 		return app.runShardChange(ctx, shardChange{shards: shards, scope: client.ProposalScope{Pattern: pattern}, preparePath: options.preparePath,
 			planEntries: func(_ context.Context, _ *client.Client, shard entry.ShardName) ([]entry.Entry, error) {
-				return getPlan(shard).Tombstones, nil
+				return getPlan(shard).ListEntries(), nil
 			}})
 	}
-	resultsByShard := client.MapShards(shards, func(shard entry.ShardName) []client.TombstoneResult {
-		return app.logClient.AppendErasure(ctx, getPlan(shard))
-	})
+	resultsByShard, appendErr := erasure.Append(ctx, app.logClient, plans)
+	if resultsByShard == nil {
+		return appendErr
+	}
 	var tally resultTally
-	var checkErrs []error
 	var tombstones []client.Result
 	for index, results := range resultsByShard {
 		app.printErasureResults(plans[index], results, &tally)
 		for _, result := range results {
-			checkErrs, tombstones = append(checkErrs, result.CheckErr), append(tombstones, result.Result)
+			tombstones = append(tombstones, result.Result)
 		}
 	}
 	app.storeTombstones(ctx, tombstones)
-	if err := errors.Join(checkErrs...); err != nil {
-		return errors.Join(err, tally.getError("Once the cause is fixed, run the command again."))
+	advice := "Once the cause is fixed, run the command again."
+	if entry.GetCode(tally.cause) == entry.CodeConditionFailed {
+		advice = "A key received an event after the check for holds. Run the command again. After 'chainlog upgrade finalize', such an event no longer prevents an erasure."
 	}
-	switch entry.GetCode(tally.cause) {
-	case entry.CodeUnsafeChange:
-		return tally.getError("Have each hold released or name it with --remove-hold TYPE, and run the command again.")
-	case entry.CodeConditionFailed:
-		return tally.getError("A key received an event, or the shard another tombstone, after every check. Stop that writer or wait for that erasure, or skip the check with --remove-hold all.")
+	if appendErr != nil {
+		return errors.Join(appendErr, tally.getError(advice))
 	}
-	return tally.getError("Once the cause is fixed, run the command again.")
+	return tally.getError(advice)
 }
 
 // storeTombstones only warns of a failure, because the tombstones are saved, and the nodes keep trying.
@@ -188,8 +188,13 @@ func (app *application) storeTombstones(ctx context.Context, results []client.Re
 }
 
 // readErasureRequest returns the request without its shards, and the "shard" members of the file's keys.
-func (app *application) readErasureRequest(options eraseOptions) (request client.ErasureRequest, keyShards map[entry.ShardName]bool, err error) {
-	request = client.ErasureRequest{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, CoversUnmatchedKeys: options.preparePath != ""}
+func (app *application) readErasureRequest(options eraseOptions) (request erasure.Request, keyShards map[entry.ShardName]bool, err error) {
+	request = erasure.Request{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, IsForRootKeys: options.preparePath != ""}
+	if options.keepsLinks {
+		request.Links = erasure.LinksKept
+	} else if options.dropsLinks {
+		request.Links = erasure.LinksDropped
+	}
 	keyShards = map[entry.ShardName]bool{}
 	switch {
 	case options.hasIndex && !options.hasPosition:
@@ -197,7 +202,7 @@ func (app *application) readErasureRequest(options eraseOptions) (request client
 	case options.keyHash != "" && !options.hasIndex:
 		err = newUsageError("--key-hash needs --position and --index")
 	case options.hasPosition:
-		event := client.EventReference{Position: options.position}
+		event := erasure.EventReference{Position: options.position}
 		if options.hasIndex {
 			event.Index = &options.index
 		}
@@ -222,14 +227,14 @@ func (app *application) readErasureRequest(options eraseOptions) (request client
 }
 
 // addErasureReference adds a key or an event to r. It refuses a mixture, in which a key is probably an event that has lost its position.
-func addErasureReference(r *client.ErasureRequest, reference jsonlines.Reference) error {
+func addErasureReference(r *erasure.Request, reference jsonlines.Reference) error {
 	switch {
 	case reference.Position != 0:
-		r.Events = append(r.Events, client.EventReference(reference))
+		r.Events = append(r.Events, erasure.EventReference(reference))
 	case reference.Key == "" || len(reference.Key) > entry.MaxKeyBytes:
 		return entry.Errorf(entry.CodeInvalidArgument, "the key has %d bytes; expected 1 to %d", len(reference.Key), entry.MaxKeyBytes)
 	default:
-		// PlanErasureRequest accepts such a key beside another spelling of the object that it names.
+		// erasure.Plan accepts such a key beside another spelling of the object that it names.
 		if err := epcis.CheckQueryKey(reference.Key); err != nil {
 			return err
 		}

@@ -3,19 +3,19 @@ package main
 import (
 	"fmt"
 
-	"github.com/ridgeway-exchange/chainlog/client"
+	"github.com/ridgeway-exchange/chainlog/erasure"
 )
 
 // erasureLine is a tombstone's result with the keys that it covers.
 type erasureLine struct {
 	resultLine
-	Targets        []client.ErasureMatch  `json:"targets,omitempty"`
-	Copies         []client.RemainingCopy `json:"remaining_copies,omitempty"`
-	PossibleCopies []client.RemainingCopy `json:"possible_copies,omitempty"`
+	Targets        []erasure.Match         `json:"targets,omitempty"`
+	Copies         []erasure.RemainingCopy `json:"remaining_copies,omitempty"`
+	PossibleCopies []erasure.RemainingCopy `json:"possible_copies,omitempty"`
 }
 
 // printErasurePlan prints the matches unless --json is set, and the warnings.
-func (app *application) printErasurePlan(plan client.ErasurePlan) {
+func (app *application) printErasurePlan(plan erasure.ShardPlan) {
 	shard := plan.Shard
 	if plan.SearchErr != nil {
 		app.printNotice("warning: the events in %s were not counted, so a mistyped key, an open hold or a copy goes unnoticed: %s", shard, describeError(plan.SearchErr))
@@ -31,7 +31,13 @@ func (app *application) printErasurePlan(plan client.ErasurePlan) {
 		}
 	}
 	for _, hold := range plan.Holds {
-		app.printNotice("warning: the erasure will %s", hold.DescribeChange())
+		app.printNotice("warning: the erasure will remove %s", hold)
+	}
+	for _, repeat := range plan.Repeats {
+		app.printNotice("The erasure also covers the event of key %q at position %d, index %d, which repeats or withdraws a named one.", repeat.Key, repeat.Position, repeat.Index)
+	}
+	if linkCount := plan.CountLinks(); linkCount > 0 {
+		app.printNotice("The erasure in %s keeps the holders and containers that its events name (links: %d). If those are the personal data, run the command with --no-links.", shard, linkCount)
 	}
 	for _, remaining := range plan.Copies {
 		app.printNotice("warning: key %q keeps a copy of the EPCIS event; erase it with 'chainlog erase %s --position %d --index %d'", remaining.Key, shard, remaining.Position, remaining.Index)
@@ -43,9 +49,9 @@ func (app *application) printErasurePlan(plan client.ErasurePlan) {
 }
 
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
-func (app *application) printErasureResults(plan client.ErasurePlan, results []client.TombstoneResult, tally *resultTally) {
+func (app *application) printErasureResults(plan erasure.ShardPlan, results []erasure.Result, tally *resultTally) {
 	for _, result := range results {
-		line := erasureLine{newResultLine(plan.Shard, result.Result), plan.TakeMatches(result.TargetCount), plan.Copies, plan.PossibleCopies}
+		line := erasureLine{newResultLine(plan.Shard, result.Result), result.Matches, plan.Copies, plan.PossibleCopies}
 		plan.Copies, plan.PossibleCopies = nil, nil
 		app.printResult(line, "%s", line.resultLine)
 		tally.add(result.Result)

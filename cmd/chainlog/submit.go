@@ -9,6 +9,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/erasure"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
@@ -31,9 +32,10 @@ of 'chainlog erase' again.`,
 			if err != nil {
 				return err
 			}
-			results, checkErr := logClient.SubmitCheckedProposal(command.Context(), proposal, removableHolds, func() []client.Result {
-				return logClient.SubmitProposal(command.Context(), proposal)
-			})
+			if err := erasure.CheckProposal(command.Context(), logClient, proposal, removableHolds); err != nil {
+				return err
+			}
+			results := logClient.SubmitProposal(command.Context(), proposal)
 			var tally resultTally
 			var tombstones []client.Result
 			for index, result := range results {
@@ -42,9 +44,6 @@ of 'chainlog erase' again.`,
 				}
 			}
 			app.storeTombstones(command.Context(), tombstones)
-			if checkErr != nil {
-				return checkErr
-			}
 			if entry.GetCode(tally.cause) == entry.CodeSequenceConflict {
 				return tally.getError("Another proposal has taken the stream; prepare the refused entries again.")
 			}

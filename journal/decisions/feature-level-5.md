@@ -96,6 +96,8 @@ target    = [16] key_hash, varint position, u16 index
 | P | Below 1,000 | The one at (P, index) |
 | P | 65,535 | **Bounded:** all at P or earlier, and before the tombstone |
 
+Implemented ([its decision](bounded-erasure.md)), with one change: all bounded targets of a tombstone have the same position.
+
 Both new forms were malformed. The vector "tombstone without targets" starts with the same zero, and must be shown to stay malformed. A bounded target has its bound in `position`,
 so code that takes a nonzero position for one event must change: `GroupEventTargets`, the stores' erasure backlog, snapshots' stubs, and the proxy's subscribers, which get today's targets.
 

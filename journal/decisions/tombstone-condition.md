@@ -71,3 +71,4 @@ In three of those runs, 408 of the 1,800 applications of a tombstone needed an i
 ## Later changes
 
 The client now runs the view's rules and covers other shards ([the bug](../bugs/erase-lifts-holds-across-a-port.md)), and [erases a busy key with a packing](../bugs/busy-packed-key-cannot-be-erased.md).
+From feature level 5, [bounded targets](bounded-erasure.md) replace the condition, and the simulation is gone.

@@ -74,7 +74,7 @@ func TestRecreatedRowsKeepTheirContainersHoldsAndHolders(t *testing.T) {
 		}](t, cluster.MustRun("", "digest", "nl/rtm")).RowCount == 1
 	})
 	cluster.MustRun("", "snapshots", "nl/rtm", "--wait")
-	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(erasedPosition))
+	cluster.MustRun("", "erase", "nl/rtm", "--position", fmt.Sprint(erasedPosition), "--no-links")
 	queryViews := func(arguments ...string) custodyAnswer {
 		return harness.DecodeLine[custodyAnswer](t, cluster.MustRun("", arguments...))
 	}

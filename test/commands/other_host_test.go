@@ -8,6 +8,7 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -116,10 +117,10 @@ func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
 			t.Errorf("expected a refusal to erase an alias: %s", result)
 		}
 	}
-	_, err := cluster.Client.PlanEventErasure(t.Context(), "nl/rtm", aliasPosition, 0)
+	_, err := erasure.Plan(t.Context(), cluster.Client, erasure.Request{Shards: []entry.ShardName{"nl/rtm"}, Events: []erasure.EventReference{{Position: aliasPosition, Index: new(0)}}})
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
 	// The erasure of only the canonical spelling keeps the aliases.
-	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", testutil.Must(cluster.Client.PlanErasure(t.Context(), "nl/rtm", []byte(link)))...)[0].Err)
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", cluster.NewKeyTombstones("nl/rtm", []byte(link))...)[0].Err)
 	cluster.MustRun("", "erase", "nl/rtm", "--key", link)
 	if log := cluster.MustRun("", "read", "nl/rtm").Stdout; strings.Contains(log, "driver") || strings.Contains(log, "ridgeway.example") || !strings.Contains(log, spelling.AliasType) {
 		t.Errorf("expected only the stubs of the events up to position %d and of their aliases: %s", position, log)

@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,22 +12,15 @@ import (
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
-// eraseBusyContainer erases "tote", which gets an event after every check. It fails if that is saved, and a later hold of "tote" reaches "box".
+// eraseBusyContainer erases "tote", which gets events between the plan and the tombstone. It fails if a later hold of "tote" reaches "box".
 func eraseBusyContainer(t *testing.T, cluster *harness.Cluster) error {
 	t.Helper()
 	ctx, key := t.Context(), []byte("tote")
 	writer := cluster.Client.NewWriter(portShard, client.WriterOptions{})
 	defer writer.Close()
-	planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
-		tombstones, planErr := cluster.Client.PlanErasure(ctx, portShard, key)
-		// An event that may affect holds makes the next attempt call this function again.
-		_, err := writer.Append(ctx, entry.Event{Type: "customs_hold.busy", Key: key}, entry.Event{Type: "customs_release.busy", Key: key})
-		return tombstones, errors.Join(planErr, err)
-	}
-	if result := cluster.Client.AppendTombstones(ctx, portShard, testutil.Must(planAndAppend(nil)), planAndAppend)[0]; result.Outcome != client.Saved {
-		testutil.RequireCode(t, result.Err, entry.CodeConditionFailed)
-		cluster.MustRun("", "erase", "nl/rtm", "--key", "tote")
-	}
+	plans := planKeys(t, cluster, "tote")
+	testutil.Must(writer.Append(ctx, entry.Event{Type: "customs_hold.busy", Key: key}, entry.Event{Type: "customs_release.busy", Key: key}))
+	testutil.RequireNoError(t, appendPlans(t, cluster, plans))
 	position := testutil.Must(writer.Append(ctx, entry.Event{Type: "customs_hold.later", Key: key})).Position
 	if answer := cluster.MustRun("", "get", "nl/rtm", "box", "--min-position", fmt.Sprint(position)).Stdout; strings.Contains(answer, `"name":"later"`) {
 		return fmt.Errorf("the erased container keeps its contents: %s", answer)
@@ -50,5 +42,6 @@ func TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
 	cluster.AppendVerbatim(portShard, newPackingEvent("box", "box", "tote"))
+	cluster.MustRun(formatEvent("tote", "scanned"), "append", "nl/rtm")
 	testutil.RequireNoError(t, eraseBusyContainer(t, cluster))
 }

@@ -72,8 +72,8 @@ func TestErasedReleaseStillLiftsItsHold(t *testing.T) {
 	requireNoReopenedHold("before the erasure")
 	for _, testCase := range cases {
 		if testCase.erasesWholeKey {
-			// Unlike the command, PlanErasure covers only the given spelling.
-			tombstones := testutil.Must(cluster.Client.PlanErasure(ctx, testCase.releaseShard, []byte(testCase.releaseKey)))
+			// Unlike the command, this tombstone covers only the given spelling.
+			tombstones := cluster.NewKeyTombstones(testCase.releaseShard, []byte(testCase.releaseKey))
 			testutil.RequireNoError(t, cluster.Client.AppendEntries(ctx, testCase.releaseShard, tombstones...)[0].Err)
 		} else {
 			cluster.MustRun("", "erase", string(testCase.releaseShard), "--position", fmt.Sprint(testCase.releasePosition))

@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -36,9 +37,11 @@ type holdScenario struct {
 	keys   []string
 	// packings has the members of each EPCIS event so far, and events the address of each log event.
 	packings []string
-	events   []client.EventReference
+	events   []erasure.EventReference
 	// steps describes the history for a failure.
 	steps []string
+	// addedHoldErr reports that an erasure with links has added a hold across shards.
+	addedHoldErr error
 }
 
 func newHoldScenario(t *testing.T, seed uint64, index int) *holdScenario {
@@ -105,18 +108,19 @@ func (s *holdScenario) appendEvents(writer *client.Writer, shard entry.ShardName
 		receipt := testutil.Must(writer.Append(s.t.Context(), events...))
 		s.steps[len(s.steps)-1] += fmt.Sprintf(" at %d of %s", receipt.Position, shard)
 		for index := range events {
-			s.events = append(s.events, client.EventReference{Shard: shard, Position: receipt.Position, Index: &index})
+			s.events = append(s.events, erasure.EventReference{Shard: shard, Position: receipt.Position, Index: &index})
 		}
 	}
 }
 
-func (s *holdScenario) drawRequest(shards []entry.ShardName) (request client.ErasureRequest) {
+func (s *holdScenario) drawRequest(shards []entry.ShardName) (request erasure.Request) {
 	request.IsPortOnly, request.Shards = true, chooseElement(s.random, shards, shards[:1], shards[len(shards)-1:])
 	if s.random.IntN(4) == 0 {
-		request.RemovableHolds = client.RemovableHolds{chooseElement(s.random, holdTypes...)}
+		request.RemovableHolds = erasure.RemovableHolds{chooseElement(s.random, holdTypes...)}
 	}
-	events := slices.DeleteFunc(slices.Clone(s.events), func(event client.EventReference) bool { return !slices.Contains(request.Shards, event.Shard) })
-	isByKey, description := s.random.IntN(2) == 0 || len(events) == 0, fmt.Sprintf("erase in %v with %v:", request.Shards, request.RemovableHolds)
+	request.Links = chooseElement(s.random, erasure.LinksKept, erasure.LinksDropped)
+	events := slices.DeleteFunc(slices.Clone(s.events), func(event erasure.EventReference) bool { return !slices.Contains(request.Shards, event.Shard) })
+	isByKey, description := s.random.IntN(2) == 0 || len(events) == 0, fmt.Sprintf("erase in %v with %v and link mode %d:", request.Shards, request.RemovableHolds, request.Links)
 	for range chooseElement(s.random, 1, 1, 2) {
 		if isByKey {
 			request.Keys = append(request.Keys, chooseElement(s.random, s.keys...))
@@ -161,27 +165,35 @@ type erasureCounts map[[2]bool]int
 // eraseRandomTargets saves a random erasure, also if the check refuses it. It fails if the check accepts one that changes a hold.
 func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName, counts erasureCounts) error {
 	ctx, request := s.t.Context(), s.drawRequest(shards)
+	hasLinks := request.Links == erasure.LinksKept
 	listUnnamedHolds := func() map[string]string {
 		holds := s.listHolds(v, shards)
-		maps.DeleteFunc(holds, func(_, eventType string) bool { return slices.Contains(request.RemovableHolds, eventType) })
+		maps.DeleteFunc(holds, func(_, eventType string) bool { return !hasLinks && slices.Contains(request.RemovableHolds, eventType) })
 		return holds
 	}
 	before, isChanged := listUnnamedHolds(), false
-	plans, refusal := v.GetClient().PlanErasureRequest(ctx, request)
-	if refusal != nil {
+	plans, refusal := erasure.Plan(ctx, v.GetClient(), request)
+	if refusal != nil && (hasLinks || len(before) == 0) {
+		s.t.Fatalf("an erasure with links or without a hold is refused with %v, after\n%s", refusal, strings.Join(s.steps, "\n"))
+	} else if refusal != nil {
 		testutil.RequireCode(s.t, refusal, entry.CodeUnsafeChange)
 		permissive := request
 		permissive.RemovableHolds = holdTypes
-		plans = testutil.Must(v.GetClient().PlanErasureRequest(ctx, permissive))
+		plans = testutil.Must(erasure.Plan(ctx, v.GetClient(), permissive))
 	}
 	for _, index := range s.random.Perm(len(plans)) {
-		for _, result := range v.GetClient().AppendErasure(ctx, &plans[index]) {
-			if result.Err != nil || result.CheckErr != nil {
-				s.t.Fatalf("Err = %v and CheckErr = %v without a concurrent event, after\n%s", result.Err, result.CheckErr, strings.Join(s.steps, "\n"))
-			}
+		for _, result := range testutil.Must(erasure.Append(ctx, v.GetClient(), plans[index:index+1]))[0] {
+			testutil.RequireNoError(s.t, result.Err)
 		}
 		// The erasure can be interrupted after any shard.
 		after := listUnnamedHolds()
+		if hasLinks && len(shards) > 1 && !maps.Equal(before, after) {
+			s.addedHoldErr = fmt.Errorf("an erasure with links added a hold, after\n%s", strings.Join(s.steps, "\n"))
+		}
+		if !hasLinks || len(shards) > 1 {
+			// The erasure of an unpacking without its link can add a hold.
+			maps.DeleteFunc(after, func(description, _ string) bool { return before[description] == "" })
+		}
 		if isChanged = isChanged || !maps.Equal(before, after); refusal == nil && isChanged {
 			return fmt.Errorf("an accepted erasure changed the holds from\n%v to\n%v in %s, after\n%s", before, after, plans[index].Shard, strings.Join(s.steps, "\n"))
 		}
@@ -217,74 +229,17 @@ func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
 			}
 		}
 	}
-	// The check does not know the holds that a shipment has kept from a former container.
-	testutil.ExpectFailure(t, "an accepted erasure changed the holds", errors.Join(failures...))
-	// The check cannot list a container's contents, so it refuses some erasures that change nothing.
+	testutil.RequireNoError(t, errors.Join(failures...))
+	for _, s := range scenarios {
+		failures = append(failures, s.addedHoldErr)
+	}
+	// A link matches a declaration in another shard only loosely, so the key may still be in the withdrawn packing's container.
+	testutil.ExpectFailure(t, "an erasure with links added a hold", errors.Join(failures...))
+	// The check refuses for any hold that get shows, so also some erasures that change nothing.
 	acceptedCount, neededCount, needlessCount := counts[[2]bool{false, false}], counts[[2]bool{true, true}], counts[[2]bool{true, false}]
 	t.Logf("%d accepted, %d refusals that kept a hold, %d others", acceptedCount, neededCount, needlessCount)
-	if acceptedCount < scenarioCount || neededCount < scenarioCount/4 || needlessCount > neededCount/2 {
+	if acceptedCount < scenarioCount || neededCount < scenarioCount/4 {
 		t.Errorf("%d erasures were accepted, and %d of %d refused ones changed a hold", acceptedCount, neededCount, neededCount+needlessCount)
-	}
-}
-
-// eraseTwoRandomTargets plans two random erasures, and saves both without their conditions. It reports whether the check has accepted two.
-func (s *holdScenario) eraseTwoRandomTargets(v *view.View, shards []entry.ShardName) bool {
-	var plans []client.ErasurePlan
-	ctx, acceptedCount := s.t.Context(), 0
-	for attempt := 0; attempt < 6 && acceptedCount < 2; attempt++ {
-		request := s.drawRequest(shards)
-		request.RemovableHolds = nil
-		if accepted, err := v.GetClient().PlanErasureRequest(ctx, request); err == nil {
-			plans, acceptedCount = append(plans, accepted...), acceptedCount+1
-		} else {
-			testutil.RequireCode(s.t, err, entry.CodeUnsafeChange)
-			s.steps[len(s.steps)-1] += " (refused)"
-		}
-	}
-	before := s.listHolds(v, shards)
-	for _, plan := range plans {
-		for _, result := range v.GetClient().AppendEntries(ctx, plan.Shard, entry.NewTombstones(plan.Targets)...) {
-			testutil.RequireNoError(s.t, result.Err)
-		}
-	}
-	if after := s.listHolds(v, shards); !maps.Equal(before, after) {
-		s.t.Errorf("two accepted erasures changed the holds from\n%v to\n%v, after\n%s", before, after, strings.Join(s.steps, "\n"))
-	}
-	return acceptedCount == 2 && len(before) != 0
-}
-
-func TestNoTwoAcceptedErasuresChangeAHoldTogether(t *testing.T) {
-	t.Parallel()
-	const seed, scenarioCount = 1, 60
-	options := devcluster.Options{Shards: []entry.ShardName{countryShard}, FeatureLevel: entry.FeatureLevelPrunedCreator, NodeCount: 1, ReplicaCount: 1}
-	cluster, ctx, shards := harness.StartReleasedCluster(t, options), t.Context(), []entry.ShardName{countryShard, portShard}
-	scenarios, pairCount := make([]*holdScenario, scenarioCount), 0
-	for index := range scenarios {
-		scenarios[index] = newHoldScenario(t, seed, index)
-	}
-	for _, shard := range shards {
-		if shard == portShard {
-			cluster.MustRun("", "shard", "create", string(shard))
-			testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
-		}
-		writer := cluster.Client.NewWriter(shard, client.WriterOptions{})
-		t.Cleanup(writer.Close)
-		for _, s := range scenarios {
-			s.appendEvents(writer, shard, 1+s.random.IntN(4))
-			if shard == portShard {
-				testutil.Must(writer.Append(ctx, entry.Event{Type: holdTypes[0], Key: []byte(s.keys[0])}))
-			}
-		}
-	}
-	v := testutil.Must(view.Open(ctx, cluster.Client, custody.NewDefinition(), shards, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: 5 * time.Minute}))
-	t.Cleanup(func() { _ = v.Close() })
-	for _, s := range scenarios {
-		if s.eraseTwoRandomTargets(v, shards) {
-			pairCount++
-		}
-	}
-	if pairCount < scenarioCount/2 {
-		t.Errorf("%d pairs of erasures were accepted beside a hold, expected %d or more", pairCount, scenarioCount/2)
 	}
 }
 
@@ -297,30 +252,18 @@ func TestNoLaterHoldOfAnErasedBusyKeyReachesItsFormerContents(t *testing.T) {
 	t.Cleanup(func() { _ = v.Close() })
 	writer := cluster.Client.NewWriter(countryShard, client.WriterOptions{})
 	t.Cleanup(writer.Close)
-	savedCount := 0
 	for index := range scenarioCount {
 		s := newHoldScenario(t, seed, index)
 		s.appendEvents(writer, countryShard, 2+s.random.IntN(5))
 		key := s.keys[index%len(s.keys)]
-		planAndAppend := func([]entry.Target) ([]entry.Entry, error) {
-			tombstones, planErr := cluster.Client.PlanErasureWithHolds(ctx, countryShard, holdTypes, []byte(key))
-			// An event that may affect holds makes the next attempt call this function again.
-			_, err := writer.Append(ctx, entry.Event{Type: "customs_hold.busy", Key: []byte(key)}, entry.Event{Type: "customs_release.busy", Key: []byte(key)})
-			return tombstones, errors.Join(planErr, err)
-		}
-		if result := cluster.Client.AppendTombstones(ctx, countryShard, testutil.Must(planAndAppend(nil)), planAndAppend)[0]; result.Outcome != client.Saved {
-			testutil.RequireCode(t, result.Err, entry.CodeConditionFailed)
-			continue
-		}
-		savedCount++
+		plans := testutil.Must(erasure.Plan(ctx, cluster.Client, erasure.Request{Shards: shards, Keys: []string{key}, RemovableHolds: holdTypes, CoversUnmatchedKeys: true}))
+		testutil.Must(writer.Append(ctx, entry.Event{Type: "customs_hold.busy", Key: []byte(key)}, entry.Event{Type: "customs_release.busy", Key: []byte(key)}))
+		testutil.RequireNoError(t, appendPlans(t, cluster, plans))
 		testutil.Must(writer.Append(ctx, entry.Event{Type: laterHold, Key: []byte(key)}))
 		for description, eventType := range s.listHolds(v, shards) {
 			if eventType == laterHold && !strings.HasPrefix(description, key+" ") {
 				t.Errorf("%s, which follows the erasure of %s, after\n%s", description, key, strings.Join(s.steps, "\n"))
 			}
 		}
-	}
-	if savedCount == 0 {
-		t.Error("no erasure was saved")
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -37,7 +37,6 @@ func TestErasureIsRefusedForAHoldThatDependsOnBothSidesOfAPortsOpening(t *testin
 		"only-childs-copy":    {childCopy + formatEvent("PARENT", "scanned"), hold, "nl --key PARENT"},
 		"nested-container":    {formatAggregation("ADD", 2000, "", "PARENT-ship", "PARENT") + formatEvent("PARENT-ship", "customs_hold.vet"), childCopy + formatEvent("PARENT", "scanned"), "nl/rtm --port-only --key PARENT"},
 		"unnamed-port":        {packing, hold, "nl --key CHILD"},
-		"revived-packing":     {packing, formatAggregation("DELETE", 2002, "", "PARENT", "CHILD") + hold, "nl/rtm --port-only --key CHILD"},
 		"repeated-packing":    {"", formatAggregation("ADD", 2100, "", "OTHER", "CHILD") + formatAggregation("ADD", 2101, "", "PARENT", "CHILD") + hold, "nl/rtm --key CHILD"},
 	}
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
@@ -92,38 +91,6 @@ func TestErasureIsRefusedForAHoldOfAPortWithoutAShard(t *testing.T) {
 	cluster.MustRun("", "erase", "nl/*", "--key", "box")
 }
 
-func TestTombstoneIsRefusedForALaterHoldThatNoConditionCovers(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
-	cluster.MustRun(formatPacking("item", "container"), "append", "nl")
-	cluster.MustRun("", "shard", "create", "nl/rtm")
-	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
-	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
-	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
-}
-
-func TestTombstoneIsRefusedForAHoldInAPortThatOpensAfterItsPlan(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
-	cluster.MustRun(formatPacking("item", "container"), "append", "nl")
-	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"item"}}))
-	cluster.MustRun("", "shard", "create", "nl/rtm")
-	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
-	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
-}
-
-func TestTombstoneOfAKeyWithoutPackingsIsRefusedForALaterHoldInAnotherShard(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1})
-	cluster.MustRun("", "shard", "create", "nl/rtm")
-	testutil.Must(cluster.Client.GetRegistry(t.Context(), "nl"))
-	childCopy := strings.SplitAfter(formatAggregation("ADD", 2001, "", "container", "item"), "\n")[0]
-	cluster.MustRun(childCopy+formatEvent("container", "scanned"), "append", "nl")
-	plans := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{countryShard}, Keys: []string{"container"}}))
-	cluster.MustRun(formatEvent("container", "customs_hold.vet"), "append", "nl/rtm")
-	requireHoldRefusal(t, cluster.Client.AppendErasure(t.Context(), &plans[0])[0].Err)
-}
-
 func TestLibraryErasesWhatTheCommandErases(t *testing.T) {
 	t.Parallel()
 	const link, spelling = "https://id.gs1.org/00/195212340000000010", "HTTPS://ID.GS1.ORG/00/195212340000000010"
@@ -131,9 +98,9 @@ func TestLibraryErasesWhatTheCommandErases(t *testing.T) {
 	position := cluster.AppendVerbatim(countryShard, entry.NewEvent("scanned", []byte(spelling), nil))
 	cluster.Migrate()
 	cluster.MustRun("", "shard", "create", "nl/rtm")
-	_, err := cluster.Client.Erase(ctx, portShard, []byte(link))
+	_, err := erasure.EraseKeys(ctx, cluster.Client, portShard, []byte(link))
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
-	testutil.RequireNoError(t, testutil.Must(cluster.Client.Erase(ctx, countryShard, []byte(link)))[0].Err)
+	testutil.RequireNoError(t, testutil.Must(erasure.EraseKeys(ctx, cluster.Client, countryShard, []byte(link)))[0].Err)
 	if record := testutil.Must(cluster.Client.GetRecord(ctx, countryShard, position)); !record.Entry.Events[0].IsStub() {
 		t.Errorf("the event under %s is not erased", spelling)
 	}

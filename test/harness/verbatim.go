@@ -25,3 +25,12 @@ func (c *Cluster) AppendVerbatim(shard entry.ShardName, events ...entry.Event) u
 	testutil.RequireNoError(c.t, result.Err)
 	return result.Receipt.Position
 }
+
+// NewKeyTombstones returns the tombstones of exactly the given spellings, without bounds and without any check.
+func (c *Cluster) NewKeyTombstones(shard entry.ShardName, keys ...[]byte) []entry.Entry {
+	shardID, targets := testutil.Must(c.Client.GetShardID(NewContext(c.t), shard)), make([]entry.Target, len(keys))
+	for index, key := range keys {
+		targets[index].KeyHash = entry.HashKey(shardID, key)
+	}
+	return entry.NewTombstones(targets)
+}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/operator"
@@ -58,9 +57,16 @@ func (r *writerRunner) eraseKeys(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	tombstones, err := r.client.PlanErasureWithHolds(ctx, r.shard.Name, client.RemovableHolds{client.AllHolds}, keys...)
+	shardID, err := r.client.GetShardID(ctx, r.shard.Name)
+	if err != nil {
+		return err
+	}
+	targets := make([]entry.Target, len(keys))
+	for index, key := range keys {
+		targets[index].KeyHash = entry.HashKey(shardID, key)
+	}
 	var position uint64
-	for _, result := range r.client.AppendEntries(ctx, r.shard.Name, tombstones...) {
+	for _, result := range r.client.AppendEntries(ctx, r.shard.Name, entry.NewTombstones(targets)...) {
 		position, err = max(position, result.Receipt.Position), cmp.Or(err, result.Err)
 	}
 	if err != nil {

@@ -1,4 +1,4 @@
-package client
+package erasure
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
 func TestEverySpellingIsListedOnce(t *testing.T) {
@@ -27,7 +28,7 @@ func TestEverySpellingIsListedOnce(t *testing.T) {
 }
 
 func TestSpellingsOfSeveralPartsKeepTheOrderOfTheKeys(t *testing.T) {
-	keys := make([]string, keysPerPart+2)
+	keys := make([]string, spelling.KeysPerPart+2)
 	for index := range keys {
 		keys[index] = strconv.Itoa(index)
 	}

@@ -1,4 +1,4 @@
-package client
+package erasure
 
 import (
 	"cmp"
@@ -6,20 +6,24 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 )
 
-// erasureScanner reads the records that an erasure touches, and fills in its matches and copies.
-type erasureScanner struct {
-	logClient    *Client
+// scanner reads the records that an erasure touches, and fills in its matches and copies.
+type scanner struct {
+	logClient    *client.Client
 	shard        entry.ShardName
 	lastPosition uint64
 	// keys are the erased ones of spellings, in ascending order of key hash.
 	spellings spellingList
 	keys      []hashedKey
+	// checksLinks sets Match.mayHaveLink.
+	checksLinks bool
 	// matches has the targets with an event, and matchIndexes the index of each.
-	matches      []ErasureMatch
+	matches      []Match
 	matchIndexes map[entry.Target]int
 	// erasedContent holds the covered EPCIS events.
 	erasedContent epcis.EventSet
@@ -35,14 +39,14 @@ type copyCandidate struct {
 	stored epcis.StoredCopy
 }
 
-func (c *Client) newErasureScanner(ctx context.Context, shard entry.ShardName) (*erasureScanner, error) {
+func newScanner(ctx context.Context, c *client.Client, shard entry.ShardName) (*scanner, error) {
 	head, err := c.GetConfirmedHead(ctx, shard, 0)
-	return &erasureScanner{logClient: c, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
+	return &scanner{logClient: c, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
 }
 
 // scanPositions reads the records at positions, which ascend. A large EPCIS event spans several
 // entries, so it also reads the neighbors of each record with erased content.
-func (s *erasureScanner) scanPositions(ctx context.Context, positions []uint64) error {
+func (s *scanner) scanPositions(ctx context.Context, positions []uint64) error {
 	listed, isQueued := positions, map[uint64]bool{0: true, s.lastPosition + 1: true}
 	// parts has the records with erased content.
 	parts := map[uint64]eventPart{}
@@ -96,11 +100,11 @@ func (p eventPart) isLinkedTo(next eventPart) bool {
 }
 
 // countCoveredEvents adds the covered events of record to their matches, and returns the indexes of the others.
-func (s *erasureScanner) countCoveredEvents(record *Record) (remainingIndexes []int) {
+func (s *scanner) countCoveredEvents(record *client.Record) (remainingIndexes []int) {
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
 		if match := s.findMatch(entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index}); match != nil {
-			s.countEvent(match, event)
+			s.countEvent(match, &rules.Event{Key: event.Key, Type: event.Type, Payload: event.Payload, Position: record.Position, Index: index, IsErased: event.IsStub()})
 		} else {
 			remainingIndexes = append(remainingIndexes, index)
 		}
@@ -110,7 +114,7 @@ func (s *erasureScanner) countCoveredEvents(record *Record) (remainingIndexes []
 
 // addCopies reports whether record has the content of an EPCIS event that is erased. Writers reuse eventIDs
 // by mistake, so an event with one counts only if isLinked: record has a target, or continues or repeats such a record.
-func (s *erasureScanner) addCopies(record *Record, size epcis.EntrySize, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
+func (s *scanner) addCopies(record *client.Record, size epcis.EntrySize, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
 	for index, event := range record.Entry.Events {
 		if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS && (isLinked || !content.HasEventID) && s.erasedContent.Contains(content) {
 			hasErasedContent = true
@@ -129,7 +133,7 @@ func (s *erasureScanner) addCopies(record *Record, size epcis.EntrySize, remaini
 
 // listCopies returns the candidates that stay, and that are of the same event as a covered one, in the order of the log.
 // possibleCopies are those that may also be of another event.
-func (s *erasureScanner) listCopies() (copies, possibleCopies []RemainingCopy) {
+func (s *scanner) listCopies() (copies, possibleCopies []RemainingCopy) {
 	type eventIdentity struct {
 		content epcis.SharedContent
 		objects epcis.ObjectsID
@@ -161,7 +165,7 @@ func (s *erasureScanner) listCopies() (copies, possibleCopies []RemainingCopy) {
 }
 
 // findMatch returns the match that covers event, which is valid until the next call. It adds that of an erased key if necessary.
-func (s *erasureScanner) findMatch(event entry.Target) *ErasureMatch {
+func (s *scanner) findMatch(event entry.Target) *Match {
 	target := event
 	if len(s.keys) > 0 {
 		target = entry.Target{KeyHash: event.KeyHash}
@@ -173,14 +177,14 @@ func (s *erasureScanner) findMatch(event entry.Target) *ErasureMatch {
 			return nil
 		}
 		id := s.keys[keyIndex].id
-		matchIndex, s.matches = len(s.matches), append(s.matches, ErasureMatch{Key: string(s.spellings.getSpelling(id)), id: id, target: target})
+		matchIndex, s.matches = len(s.matches), append(s.matches, Match{Key: string(s.spellings.getSpelling(id)), id: id, target: target, holdScope: allHolds, isPlain: true})
 		s.matchIndexes[target] = matchIndex
 	}
 	return &s.matches[matchIndex]
 }
 
-func (s *erasureScanner) buildPlan() ErasurePlan {
-	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, searchedPosition: s.lastPosition}
+func (s *scanner) buildPlan() ShardPlan {
+	plan := ShardPlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Position: s.lastPosition}
 	plan.Copies, plan.PossibleCopies = s.listCopies()
 	for index := range s.matches {
 		plan.Targets = append(plan.Targets, s.matches[index].target)
@@ -188,16 +192,16 @@ func (s *erasureScanner) buildPlan() ErasurePlan {
 	return plan
 }
 
-func (s *erasureScanner) countEvent(match *ErasureMatch, event *entry.Event) {
-	match.mayAffectHolds = match.mayAffectHolds || mayAffectHolds(event)
-	if event.IsStub() {
+func (s *scanner) countEvent(match *Match, event *rules.Event) {
+	match.isPlain = match.isPlain && !mayHaveHolds(event)
+	if match.mayHaveLink = s.checksLinks && (match.mayHaveLink || mayHaveLink(event)); event.IsErased {
 		match.ErasedCount++
 		return
 	}
 	match.Key, match.EventCount = string(event.Key), match.EventCount+1
 	if match.target.Position != 0 {
-		facts, _ := epcis.ParseFacts(event.Key, event.Payload)
-		match.ChangesPacking = facts.Packing != 0 || facts.UnpacksAll
+		match.holdScope = getHoldScope(event)
+		match.ChangesPacking = match.holdScope != noHolds
 	}
 	if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS {
 		s.erasedContent.Add(content)

@@ -1,20 +1,14 @@
-package client
+package erasure
 
 import (
 	"bytes"
 	"cmp"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/codec"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
-
-// keysPerPart is the number of keys whose spellings one goroutine lists or hashes.
-const keysPerPart = 1 << 14
 
 // spellingList holds every spelling of some keys, with repetitions. A million GS1 keys can have 8 million,
 // so they lie in a few buffers that the garbage collector need not scan.
@@ -30,24 +24,11 @@ func compareIDs(a, b spellingID) int {
 	return cmp.Or(cmp.Compare(a.partIndex, b.partIndex), cmp.Compare(a.offset, b.offset))
 }
 
-// visitInParallel calls visit with each index below count, on all cores.
-func visitInParallel(count int, visit func(index int)) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range count {
-		group.Go(func() error {
-			visit(index)
-			return nil
-		})
-	}
-	_ = group.Wait() // No call fails.
-}
-
 // newSpellingList returns the results of spelling.ListDerived for keys.
 func newSpellingList(keys []string, hadLevel1 bool) spellingList {
-	keyParts := slices.Collect(slices.Chunk(keys, keysPerPart))
+	keyParts := slices.Collect(slices.Chunk(keys, spelling.KeysPerPart))
 	parts := make([][]byte, len(keyParts))
-	visitInParallel(len(parts), func(index int) {
+	spelling.VisitInParallel(len(parts), func(index int) {
 		var part []byte
 		for _, key := range keyParts[index] {
 			for _, derived := range spelling.ListDerived(key, hadLevel1) {
@@ -93,7 +74,7 @@ func compareKeyHash(key hashedKey, keyHash entry.KeyHash) int {
 func (s spellingList) hashKeys(shardID entry.Hash) []hashedKey {
 	const bucketCount = 256
 	partBuckets := make([][bucketCount][]hashedKey, len(s.parts))
-	visitInParallel(len(s.parts), func(partIndex int) {
+	spelling.VisitInParallel(len(s.parts), func(partIndex int) {
 		for reader := codec.NewReader(s.parts[partIndex]); reader.HasMore(); {
 			key := hashedKey{id: spellingID{uint32(partIndex), uint32(reader.GetOffset())}}
 			key.keyHash = entry.HashKey(shardID, reader.ReadBytes())
@@ -102,7 +83,7 @@ func (s spellingList) hashKeys(shardID entry.Hash) []hashedKey {
 		}
 	})
 	buckets := make([][]hashedKey, bucketCount)
-	visitInParallel(bucketCount, func(index int) {
+	spelling.VisitInParallel(bucketCount, func(index int) {
 		var bucket []hashedKey
 		for partIndex := range partBuckets {
 			bucket, partBuckets[partIndex][index] = append(bucket, partBuckets[partIndex][index]...), nil

@@ -1,4 +1,4 @@
-package client
+package erasure
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
@@ -37,41 +38,42 @@ func groupEvents(events []EventReference, shards []entry.ShardName) (map[entry.S
 }
 
 // planEvents plans the erasure of events. If their entries are unavailable, each needs its index and key hash.
-func (c *Client) planEvents(ctx context.Context, shard entry.ShardName, events []EventReference) (ErasurePlan, error) {
-	plan, err := c.matchEvents(ctx, shard, events)
+func planEvents(ctx context.Context, c *client.Client, shard entry.ShardName, events []EventReference) (ShardPlan, error) {
+	plan, err := matchEvents(ctx, c, shard, events)
 	if code := entry.GetCode(err); code != entry.CodeUnavailable && code != entry.CodeRangeUnavailable && code != entry.CodeTimeout {
 		return plan, err
 	}
-	plan = ErasurePlan{SearchErr: err}
+	plan = ShardPlan{SearchErr: err}
 	for _, event := range events {
 		if event.Index == nil || event.KeyHash == (entry.KeyHash{}) || event.ChainHash != (entry.Hash{}) {
-			return ErasurePlan{}, err
+			return ShardPlan{}, err
 		}
 		plan.Targets = append(plan.Targets, entry.Target{KeyHash: event.KeyHash, Position: event.Position, Index: *event.Index})
 	}
 	return plan, nil
 }
 
-func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events []EventReference) (ErasurePlan, error) {
-	s, err := c.newErasureScanner(ctx, shard)
+func matchEvents(ctx context.Context, c *client.Client, shard entry.ShardName, events []EventReference) (ShardPlan, error) {
+	s, err := newScanner(ctx, c, shard)
 	if err != nil {
-		return ErasurePlan{}, err
+		return ShardPlan{}, err
 	}
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return ErasurePlan{}, err
+		return ShardPlan{}, err
 	}
+	s.checksLinks = true
 	eventsByPosition := map[uint64][]EventReference{}
 	for _, event := range events {
 		if event.Position == 0 || event.Position > s.lastPosition {
-			return ErasurePlan{}, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, s.lastPosition, event.Position)
+			return ShardPlan{}, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, s.lastPosition, event.Position)
 		}
 		eventsByPosition[event.Position] = append(eventsByPosition[event.Position], event)
 	}
 	positions := slices.Sorted(maps.Keys(eventsByPosition))
 	for record, err := range c.StreamRecords(ctx, shard, positions) {
 		if err != nil {
-			return ErasurePlan{}, err
+			return ShardPlan{}, err
 		}
 		for _, event := range eventsByPosition[record.Position] {
 			target, err := resolveTarget(event, &record)
@@ -79,38 +81,19 @@ func (c *Client) matchEvents(ctx context.Context, shard entry.ShardName, events 
 				err = checkNotAlias(shardID, &record, target.Index)
 			}
 			if err != nil {
-				return ErasurePlan{}, err
+				return ShardPlan{}, err
 			}
 			if _, isListed := s.matchIndexes[target]; !isListed {
-				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, ErasureMatch{target: target})
+				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, Match{target: target})
 			}
 		}
 	}
 	err = s.scanPositions(ctx, positions)
-	sortEventMatches(s.matches)
 	return s.buildPlan(), err
 }
 
-// sortEventMatches orders matches for splitTargets.
-// The packings and unpackings are first, adjacent for each key, and so precede its other events if those fill a tombstone.
-func sortEventMatches(matches []ErasureMatch) {
-	packingRanks := map[entry.KeyHash]int{}
-	for _, match := range matches {
-		if match.ChangesPacking && packingRanks[match.target.KeyHash] == 0 {
-			packingRanks[match.target.KeyHash] = len(packingRanks) + 1
-		}
-	}
-	getRank := func(match ErasureMatch) int {
-		if match.ChangesPacking {
-			return packingRanks[match.target.KeyHash]
-		}
-		return len(matches) + 1
-	}
-	slices.SortStableFunc(matches, func(a, b ErasureMatch) int { return getRank(a) - getRank(b) })
-}
-
 // resolveTarget returns the event of record that reference names, if it agrees with all that reference says about it.
-func resolveTarget(reference EventReference, record *Record) (entry.Target, error) {
+func resolveTarget(reference EventReference, record *client.Record) (entry.Target, error) {
 	events, target := record.Entry.Events, entry.Target{Position: record.Position}
 	if reference.Index != nil {
 		target.Index = *reference.Index
