@@ -171,7 +171,7 @@ func TestErasureReachesRunningAndReturningViewsAndTheirCaches(t *testing.T) {
 		}
 	}
 	c.Views[0].Kill()
-	c.MustRun("", "erase", "nl/rtm", "--position", position)
+	c.MustRun("", "erase", "nl/rtm", "--position", position, "--no-links")
 	c.MustRun("", "erase", "nl/rtm", "--key", "marker-key")
 	c.MustRun("", "compact", "nl/rtm")
 	c.MustStart(c.Views[0])

@@ -15,7 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/server/compaction"
 	"github.com/ridgeway-exchange/chainlog/internal/server/shard"
-	"github.com/ridgeway-exchange/chainlog/internal/server/storage"
 	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/proof"
 )
@@ -175,17 +174,21 @@ func (n *Node) findCommonPosition(ctx context.Context, hosted *hostedShard, maxP
 	}))
 }
 
-// convertForeignTargets applies storage.ConvertForeignTarget in place, and passes the key hash of each invalid target to onInvalid.
-func convertForeignTargets(targets []entry.Target, getCommonPosition func() uint64, onInvalid func(entry.KeyHash)) []entry.Target {
-	valid := targets[:0]
+// convertForeignTargets returns, in place, what targets of the recovered history erase on an abandoned one. A position that is not common
+// to both selects other events there, so such a bounded target erases the whole key, and the key hash of a single one goes to onOmitted.
+func convertForeignTargets(targets []entry.Target, isCommon func(entry.Target) bool, onOmitted func(entry.KeyHash)) []entry.Target {
+	converted := targets[:0]
 	for _, target := range targets {
-		if converted, isValid := storage.ConvertForeignTarget(target, getCommonPosition); isValid {
-			valid = append(valid, converted)
-		} else {
-			onInvalid(target.KeyHash)
+		switch {
+		case target.Position == 0 || isCommon(target):
+			converted = append(converted, target)
+		case target.IsBounded():
+			converted = append(converted, entry.Target{KeyHash: target.KeyHash})
+		default:
+			onOmitted(target.KeyHash)
 		}
 	}
-	return valid
+	return converted
 }
 
 // applyForeignTombstones erases from hosted what the tombstones of query name, except those of its own history.
@@ -207,7 +210,8 @@ func (n *Node) applyForeignTombstones(ctx context.Context, logClient *client.Cli
 	erasedKeyHashes := map[entry.KeyHash]struct{}{}
 	eraseTargets := func() error {
 		hasUnappliedTarget = hasUnappliedTarget || slices.ContainsFunc(targets, func(target entry.Target) bool { return isUnapplied[target.KeyHash] })
-		targets = convertForeignTargets(targets, getCommonPosition, func(keyHash entry.KeyHash) { erasedKeyHashes[keyHash] = struct{}{} })
+		isCommon := func(target entry.Target) bool { return target.Position <= getCommonPosition() }
+		targets = convertForeignTargets(targets, isCommon, func(keyHash entry.KeyHash) { erasedKeyHashes[keyHash] = struct{}{} })
 		if len(targets) == 0 {
 			return nil
 		}

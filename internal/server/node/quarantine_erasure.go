@@ -154,8 +154,21 @@ func applyTombstonesToQuarantine(ctx context.Context, logClient *client.Client, 
 			}
 		}
 	}
+	isCommonBound := map[uint64]bool{}
+	isCommonTarget := func(target entry.Target) bool {
+		if !target.IsBounded() || target.Position >= first || findFirstAbandoned() > first {
+			return target.Position < findFirstAbandoned()
+		}
+		// The fork may be among the evicted records, before the bound.
+		if _, isKnown := isCommonBound[target.Position]; !isKnown {
+			record, err := logClient.GetRecord(ctx, name, target.Position)
+			hasRecord, compareErr := isCommon(record)
+			isCommonBound[target.Position], firstErr = hasRecord || err != nil || compareErr != nil, cmp.Or(firstErr, err, compareErr)
+		}
+		return isCommonBound[target.Position]
+	}
 	err := eraseInBatches(laterTombstones, func(tombstones []storage.Tombstone) error {
-		err := log.EraseAbandoned(ctx, convertForeignTargets(listTargets(tombstones), func() uint64 { return findFirstAbandoned() - 1 }, func(entry.KeyHash) {}))
+		err := log.EraseAbandoned(ctx, convertForeignTargets(listTargets(tombstones), isCommonTarget, func(entry.KeyHash) {}))
 		firstErr = cmp.Or(firstErr, err) // Damage in one segment must not stop the later batches.
 		return nil
 	})

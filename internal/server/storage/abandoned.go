@@ -24,15 +24,6 @@ func (s *ShardStore) EraseAbandoned(ctx context.Context, targets []entry.Target)
 	return log.eraseBodies(ctx, &erasures, foreignTombstone, new(CompactionStats))
 }
 
-// ConvertForeignTarget returns what a target of the recovered history erases on an abandoned one. After the position from
-// getCommonPosition, positions select other events there: a bounded target then erases the whole key, and a single one is invalid.
-func ConvertForeignTarget(target entry.Target, getCommonPosition func() uint64) (_ entry.Target, isValid bool) {
-	if target.Position == 0 || target.Position <= getCommonPosition() {
-		return target, true
-	}
-	return entry.Target{KeyHash: target.KeyHash}, target.IsBounded()
-}
-
 // FindLocalBody returns the first position above after of a local, accepted record that has the body of an event with keyHash, or 0.
 func (s *ShardStore) FindLocalBody(keyHash entry.KeyHash, after uint64) (uint64, error) {
 	for position := max(after, s.GetEvictedPosition()); position < s.GetPosition(); {
