@@ -42,12 +42,6 @@ type Query struct {
 	RequiresAliases bool
 }
 
-// WithKeyHashes returns q for the entries of up to proof.MaxSelectorKeys keys of which the caller has only the hashes.
-func (q Query) WithKeyHashes(keyHashes []entry.KeyHash) Query {
-	q.KeyHashes = keyHashes
-	return q
-}
-
 // FindRecords yields all accepted records that match query in order of position: those that
 // FindPositions lists, each proved into a signed head. An error ends the sequence.
 func (c *Client) FindRecords(ctx context.Context, shard entry.ShardName, query Query) iter.Seq2[Record, error] {

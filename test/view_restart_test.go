@@ -55,7 +55,7 @@ func TestViewResumesFromItsOwnSavedStateAfterAStopOrAKill(t *testing.T) {
 	if restarted.Kill(); !containsMarker(t, restarted.DataDirectory) || !hasSharedMarker(t, restarted) {
 		t.Fatal("the saved state does not hold the markers before the erasure")
 	}
-	c.MustRun("", "erase", "nl/rtm", "--position", position)
+	c.MustRun("", "erase", "nl/rtm", "--position", position, "--no-links")
 	c.MustRun("", "erase", "nl/rtm", "--key", "marker-key")
 	c.MustRun("", "compact", "nl/rtm")
 	requireStart("rows attached", 1)

@@ -159,7 +159,7 @@ func (c *Country) findKeyTexts(ctx context.Context, shard entry.ShardName, keyHa
 		for _, keyHash := range part {
 			isMissing[keyHash] = true
 		}
-		for record, err := range c.client.FindRecords(ctx, shard, client.Query{}.WithKeyHashes(part)) {
+		for record, err := range c.client.FindRecords(ctx, shard, client.Query{KeyHashes: part}) {
 			if err != nil {
 				return nil, err
 			}
