@@ -9,3 +9,5 @@ On one machine the receive path, the choice of replicas and slow machines can on
 3. What does a node's death and return cost at that load?
 
 The smallest cluster that has shown the tail is the busiest country with a third of its views' machines: 34 machines with 148 cores.
+
+4. Does the production workload, which failed at 8709d7a4, run there at b37923e6, and what do the new receive path and admission change?
