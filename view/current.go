@@ -20,6 +20,8 @@ func (v *View) CheckCurrent(shardName entry.ShardName, minPosition uint64) error
 		refusal.cause = entry.Errorf(entry.CodeNotReady, "the view of shard %s is %s; retry, or ask another view", shardName, progress.Describe())
 	case staleErr != nil:
 		refusal.Position, refusal.cause = 0, entry.AsError(staleErr)
+	case refusal.Position < minPosition && shard.source.IsBehind():
+		refusal.cause = entry.Errorf(entry.CodePositionNotReached, "the view of shard %s is far behind, at position %d of at least %d; ask another view", shardName, refusal.Position, minPosition)
 	default:
 		return nil
 	}

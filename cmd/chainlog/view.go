@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,7 +156,7 @@ func (app *application) superviseView(ctx context.Context, v *view.View, initial
 	var hasStarted atomic.Bool
 	checkReadiness := func() error {
 		if hasStarted.Load() {
-			return checkViewReadiness(v, nil, countries)
+			return cmp.Or(checkViewReadiness(v, nil, countries), checkViewLag(v.GetStatus()))
 		}
 		return checkViewReadiness(v, initialShards, countries)
 	}
@@ -226,4 +227,14 @@ func checkViewReadiness(v *view.View, initialShards []entry.ShardName, countries
 		}
 	}
 	return result
+}
+
+// checkViewLag fails while a shard that serves is far behind, so that a load balancer prefers other views.
+func checkViewLag(statuses []view.ShardStatus) error {
+	for _, status := range statuses {
+		if status.Phase == view.PhaseServing && status.IsBehind {
+			return fmt.Errorf("%s is far behind, at position %d", status.Shard, status.Position)
+		}
+	}
+	return nil
 }
