@@ -24,9 +24,9 @@ A starved view received 1.6 to 1.7 copies of the pages, like any other, so dupli
 
 ## Decisions
 
-- The healthy members' capacity rises by the share of the overloaded ones, up to 1.5 times. The trees then drop relays, and take no new ones.
+- The capacity of each healthy member that already relays only that stripe rises by the share of the overloaded ones, up to 1.5 times. The trees then drop relays, and take no new ones.
 - A check of the stripes that runs over 10 ms late counts as busy time. The replicas' existing rule then applies, in 8709d7a4 too.
-- A view that is behind pauses its parity stripes, unless it forwards them. A page that stays incomplete for 100 ms resumes them for 10 s. It keeps no spare fragments, and its queue is compressed.
+- A view that is behind pauses its parity stripes, unless it forwards them. A page or another stripe that is 100 ms late resumes them, until 1 s after that ends. It keeps no spare fragments, and its queue is compressed.
 
 | Verification | Slow relays after 4 s | p50, p99 in seconds 0 to 2 | 2 to 4 | 4 to 6 | Repairs | New connections | Copies received at the end |
 |---|---|---|---|---|---|---|---|
@@ -34,6 +34,9 @@ A starved view received 1.6 to 1.7 copies of the pages, like any other, so dupli
 | 4 and 8 ms | 0 | 31, 54 | 13, 15 | 14, 14 | 0 | 7 | 1.63 |
 | 4 and 13 ms | 0 | 24, 54 | 13, 15 | 14, 14 | 0 | 56 | 1.19 |
 | 8 and 16 ms | 0 | 41, 57 | 37, 61 | 17, 18 | 0 | 58 | 1.25 |
+
+That table is from the first version, which raised the capacity of new relays too. In a quarter of the runs with 45 views, several trees then took one unused member at once, and
+delays grew to 110 ms until the next reshaping. With the present rule, 24 of 24 runs had a p99 of at most 15 ms from 2.5 s on.
 
 The simulation does not delay timers, so it does not run the second rule. When 24 of 72 members recovered and their penalties ended together, no view needed a repair in four seeds, and single pages took 49 to 65 ms.
 
