@@ -29,8 +29,18 @@ A port reads the holds from the state that its import proves anyway, so no fact 
 
 - A recovery that loses a shard's only hold leaves nothing to mark. `recover` says that holds may be lost, and `status` shows the difference if another shard kept it. `erase` does not compare shards.
 - A key's hash in one shard cannot be turned into its hash in another. If only the recovered shard has the key's events, `confirm` cannot name the key, so it keeps that shard from erasing until someone places the key again.
-- A packing above 1 MiB keeps only its first child in the parent's event, and an erased one none. `place` then misses the others.
+- An erased packing lists no child, and its parent's link none. `place` then misses the contents, as it does if only the children have the event. It follows a child's link to its container.
+- A packing above 1 MiB keeps only its first child in the parent's event. The first implementation held 2 keys of 6,001 for one. `place` now reads the following entries of that stream, which misses the rest of an upload that was interrupted for over a minute.
 - In a country without a shard of its own, a new shard inherits nothing. It has no hold until `shard create` or `confirm` adds them, and `status` reports that.
+
+## Times
+
+Whole commands on a `dev` cluster with four shards and three shared cores, one run each, in ms:
+
+| Case | `place` | `list` | `list --case` | `confirm` | `shard create` | `release` |
+|---|---|---|---|---|---|---|
+| One key | 198 | 144 | 141 | | | 231 |
+| A ship with 200 containers of 200 items, beside that case | 1,863 | 205 | 1,678 | 1,910 | 2,397 | 251 |
 
 ## Checks
 

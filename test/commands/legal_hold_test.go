@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
@@ -83,9 +84,7 @@ func TestLegalHoldCoversContentsContainersAndNewPorts(t *testing.T) {
 	}
 	// A view that starts from a checkpoint has the holds in its verifier.
 	c.Views[0].Stop()
-	if err := c.Views[0].Wipe(); err != nil {
-		t.Fatal(err)
-	}
+	testutil.RequireNoError(t, c.Views[0].Wipe())
 	c.MustStart(c.Views[0])
 	c.MustRun("", "legal-hold", "release", "nl", "--case", "7")
 	c.mustRunAs("eraser", "erase", "nl/*", "--key", "urn:x:item")
@@ -93,6 +92,25 @@ func TestLegalHoldCoversContentsContainersAndNewPorts(t *testing.T) {
 		t.Errorf("the view answered %s", output)
 	}
 	c.MustRun("", "audit", "nl/ams")
+}
+
+func TestLegalHoldFollowsLinksAndPackingsOfSeveralEntries(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	// The list exceeds an entry, so the parent's event keeps only its first element.
+	children := make([]string, 1200)
+	for index := range children {
+		children[index] = fmt.Sprintf("urn:x:%0900d", index)
+	}
+	appendPacking(cluster, "nl/rtm", "urn:x:bulk", children...)
+	appendPacking(cluster, "nl/rtm", "urn:x:other", "urn:x:unrelated")
+	cluster.MustRun(`{"key":"urn:x:ship","type":"arrived"}`, "append", "nl/rtm")
+	link := entry.NewEvent(entry.LinkType, []byte("urn:x:bulk"), []byte(`{"original":[2,0],"packing":{"action":"add","parent":"urn:x:ship"}}`))
+	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", entry.Entry{Kind: entry.KindEvents, Events: []entry.Event{link}})[0].Err)
+	placed := harness.DecodeLine[legalHoldLine](t, cluster.MustRun("", "legal-hold", "place", "nl", "urn:x:bulk", "--case", "7"))
+	if !slices.Equal(placed.Keys, append(children, "urn:x:bulk", "urn:x:ship")) {
+		t.Errorf("the hold has %d keys, expected the %d children, their parent and its ship", len(placed.Keys), len(children))
+	}
 }
 
 func TestLegalHoldCommandsRefuseBadInput(t *testing.T) {

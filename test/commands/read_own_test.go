@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -190,6 +191,22 @@ func TestBrokerWritesAndReadsWithOnlyReadOwn(t *testing.T) {
 	c.requireEventTypes("b", "nl/rtm", "first", "second")
 	if output := c.mustRunAs("b", "read", "nl/rtm", "--own").Stdout; strings.Contains(output, "holder") || strings.Count(output, "erased_by") != 2 || strings.Contains(output, "tombstone") {
 		t.Errorf("expected two stubs and no tombstone: %s", output)
+	}
+}
+
+func TestOwnFollowerOfACountryJoinsANewPort(t *testing.T) {
+	c := startBrokerCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+	c.appendAs("b", "nl", "first")
+	follower := exec.CommandContext(harness.NewContext(t), harness.GetExecutable(t), "read", "nl/*", "--own", "--follow", "--config", c.ConfigPath, "--key-file", c.getKeyPath("b"))
+	lines := bufio.NewScanner(testutil.Must(follower.StdoutPipe()))
+	testutil.RequireNoError(t, follower.Start())
+	t.Cleanup(func() { _ = follower.Wait() }) // The end of the test's context kills it.
+	lines.Scan()
+	c.MustRun("", "shard", "create", "nl/rtm")
+	c.appendAs("a", "nl/rtm", secret)
+	c.appendAs("b", "nl/rtm", "second")
+	if lines.Scan(); !strings.HasPrefix(lines.Text(), "nl/rtm ") || !strings.Contains(lines.Text(), "second") {
+		t.Errorf("the follower printed %q, expected the broker's event in the new port", lines.Text())
 	}
 }
 
