@@ -16,7 +16,7 @@ var ErrConditionUnknown = errors.New("no majority has listed the key's last posi
 
 // GetCondition returns the sum of the key's last positions as of shipment, which must be the latest result of GetShipment and may
 // be nil. For one shard, or a port and its predecessor, that is the condition that the answer is still current.
-// Rows lack erased and expired events, so it needs each shard's majority, and otherwise fails with ErrConditionUnknown.
+// Where the rows may lack an erased or expired last event, it needs that shard's majority, and otherwise fails with ErrConditionUnknown.
 func (r *Reader) GetCondition(ctx context.Context, key string, shipment *Shipment) (sum uint64, _ error) {
 	positions, err := r.findRowPositions(key, shipment)
 	if err != nil {
@@ -24,6 +24,10 @@ func (r *Reader) GetCondition(ctx context.Context, key string, shipment *Shipmen
 	}
 	for _, query := range r.Queries {
 		position := positions[query.Shard]
+		if slices.ContainsFunc(r.answerRows, func(rows StoredRows) bool { return rows.Shard == query.Shard && rows.HasLastEvents }) {
+			sum += position
+			continue
+		}
 		if !r.hasMajority(ctx, query.Shard) {
 			return 0, fmt.Errorf("%w in shard %s", ErrConditionUnknown, query.Shard)
 		}

@@ -35,14 +35,11 @@ func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, part
 // The first call for a shard builds an index, which the view then keeps current. A call also reads the histories that the party's keys
 // may depend on and the view lacks, which needs a majority of the replicas. If ctx ends during either, the error is [ErrIndexIncomplete].
 func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
-	if err := epcis.CheckQueryKey(party); err != nil {
-		return Holdings{}, err
-	}
 	minPositions, err := findCoveredPositions(ctx, v, shard, minPosition)
 	if err != nil {
 		return Holdings{}, err
 	}
-	return listJoinedHoldings(ctx, v, shard, minPositions, PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount})
+	return listShardHoldings(ctx, v, shard, minPositions, PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount})
 }
 
 // findCoveredPositions returns the minimum position of each shard that shard covers.
@@ -54,15 +51,28 @@ func findCoveredPositions(ctx context.Context, v *view.View, shard entry.ShardNa
 	return reader.listMinPositions(), nil
 }
 
-// listJoinedHoldings returns a page of what a party holds according to the shards of minPositions, with the position of shard.
-func listJoinedHoldings(ctx context.Context, v *view.View, shard entry.ShardName, minPositions view.Positions, request PageRequest) (Holdings, error) {
+// listShardHoldings is ListJoinedHoldings with the position of shard.
+func listShardHoldings(ctx context.Context, v *view.View, shard entry.ShardName, minPositions view.Positions, request PageRequest) (Holdings, error) {
+	page, err := ListJoinedHoldings(ctx, v, minPositions, request)
+	page.Position = page.Positions[shard]
+	return page.Holdings, err
+}
+
+// ListJoinedHoldings is [ListHoldingsAfter] for exactly the shards of minPositions. It ignores request.ListsCandidates.
+func ListJoinedHoldings(ctx context.Context, v *view.View, minPositions view.Positions, request PageRequest) (JoinedHoldings, error) {
+	if err := epcis.CheckQueryKey(request.Party); err != nil {
+		return JoinedHoldings{}, err
+	}
 	party := epcis.NormalizeIdentifier(request.Party)
 	index, err := readKeyIndex(ctx, v, holderIndex, minPositions, listPossibleHolderTerms(party)...)
 	if err != nil {
-		return Holdings{}, err
+		return JoinedHoldings{}, err
 	}
 	defer index.Release()
-	page := Holdings{Position: index.Version.GetPosition(shard)}
+	page := JoinedHoldings{Positions: view.Positions{}, CombinedPositions: index.State.combinedPositions}
+	for shard := range minPositions {
+		page.Positions[shard] = index.Version.GetPosition(shard)
+	}
 	for posting := range index.State.tree.ListPostings(holderPrefix+party, request.AfterKey) {
 		if page.IsTruncated = len(page.Keys) >= request.MaxCount; page.IsTruncated {
 			break

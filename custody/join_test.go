@@ -142,7 +142,7 @@ func (s joinedShards) compareHoldings(t *rapid.T, v *view.View, log *logtest.Log
 		earlierHolders = holders
 		expected := slices.DeleteFunc(slices.Clone(modelKeys), func(key string) bool { return holders[key] != party })
 		request := PageRequest{Party: party, MaxCount: len(modelKeys)}
-		if page := testutil.Must(listJoinedHoldings(t.Context(), v, log.Name, s.publishEntries(), request)); !slices.Equal(page.Keys, expected) {
+		if page := testutil.Must(ListJoinedHoldings(t.Context(), v, s.publishEntries(), request)); !slices.Equal(page.Keys, expected) {
 			t.Fatalf("the index of all shards lists %v for %s, expected %v", page.Keys, party, expected)
 		}
 	}

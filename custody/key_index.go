@@ -62,14 +62,18 @@ type keyIndex struct {
 	// shards is in ascending order.
 	shards []entry.ShardName
 	tree   *termtree.Tree[keyData]
+	// combinedPositions is that of JoinedHoldings.
+	combinedPositions view.Positions
 }
 
 func newKeyIndex(v *view.View, kind indexKind, shards view.Positions) *keyIndex {
-	return &keyIndex{v, kind, slices.Sorted(maps.Keys(shards)), termtree.New[keyData]()}
+	return &keyIndex{v, kind, slices.Sorted(maps.Keys(shards)), termtree.New[keyData](), view.Positions{}}
 }
 
 // Clone implements view.DerivedState.
-func (x *keyIndex) Clone() *keyIndex { return &keyIndex{x.view, x.kind, x.shards, x.tree.Clone()} }
+func (x *keyIndex) Clone() *keyIndex {
+	return &keyIndex{x.view, x.kind, x.shards, x.tree.Clone(), maps.Clone(x.combinedPositions)}
+}
 
 // readKeyIndex returns the index of the shards of minPositions, in which no key that may have one of possibleTerms is unresolved.
 func readKeyIndex(ctx context.Context, v *view.View, kind indexKind, minPositions view.Positions, possibleTerms ...string) (*view.Derived[*keyIndex], error) {
@@ -318,6 +322,9 @@ func (u *indexUpdate) storeBatch(batch resolvedBatch) {
 			u.orphans = append(u.orphans, resolved.key)
 		}
 		u.addOrphans(u.tree.SetOwner(resolved.key, resolved.postings, resolved.data))
+	}
+	for shard, position := range batch.combinedPositions {
+		u.combinedPositions[shard] = max(u.combinedPositions[shard], position)
 	}
 	for key, postings := range batch.dependencies {
 		u.dependencies[key] = append(u.dependencies[key], postings...)

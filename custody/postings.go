@@ -142,10 +142,11 @@ type resolvedKey struct {
 type resolvedBatch struct {
 	keys []resolvedKey
 	// dependencies is like that of indexUpdate.
-	dependencies map[string][]termtree.Posting
+	dependencies      map[string][]termtree.Posting
+	combinedPositions view.Positions
 }
 
-// resolveKeys returns the postings of normalized keys at version. It does not use x.tree.
+// resolveKeys returns the postings of normalized keys at version. It reads nothing that an update changes.
 func (x *keyIndex) resolveKeys(ctx context.Context, version *view.Version, keys []string, mayFetch bool) (batch resolvedBatch, _ error) {
 	report := &loadReport{mayFetch: mayFetch, gaps: map[string]gapKind{}, historyTerms: map[string][]string{}, hasExpiredRows: map[string]bool{}}
 	reader, merger := &Reader{Source: versionSource{viewSource{x.view}, version, report}}, &Merger{Shipments: make(map[string]*rules.MergedRow, len(keys))}
@@ -173,6 +174,12 @@ func (x *keyIndex) resolveKeys(ctx context.Context, version *view.Version, keys 
 	batch.keys, batch.dependencies = make([]resolvedKey, len(keys)), map[string][]termtree.Posting{}
 	for index, key := range keys {
 		batch.keys[index] = x.buildPostings(merger, report, key, placements[index])
+	}
+	if x.kind == holderIndex && len(x.shards) > 1 {
+		batch.combinedPositions = view.Positions{}
+		for _, key := range keys {
+			merger.RaiseCombinedPositions(key, batch.combinedPositions)
+		}
 	}
 	for key := range report.historyTerms {
 		if x.kind == holderIndex {

@@ -108,7 +108,7 @@ func (r *Reader) validateAnswerRows(ctx context.Context, keys []string) error {
 		}
 		for _, rows := range latest {
 			index := slices.IndexFunc(r.answerRows, func(previous StoredRows) bool { return previous.Shard == rows.Shard })
-			if rows.Shard != "" && !reflect.DeepEqual(rows, r.answerRows[index]) {
+			if rows.Shard != "" && !reflect.DeepEqual(rows.Rows, r.answerRows[index].Rows) {
 				r.answerRows[index], changedShard = rows, rows.Shard
 			}
 		}
@@ -265,12 +265,14 @@ func (r *Reader) ListHoldings(ctx context.Context, party, afterKey string, maxCo
 	}
 	defer r.useCountrySource()()
 	r.unpinPositions()
-	if len(r.Queries) == 1 {
-		if holdings, hasLaterPage, err := r.listShardKeys(ctx, &r.Queries[0], PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount}); !hasLaterPage {
+	if request := (PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount}); len(r.Queries) == 1 {
+		if holdings, hasLaterPage, err := r.listShardKeys(ctx, &r.Queries[0], request); !hasLaterPage {
 			return holdings, err
 		}
-		r.unpinPositions()
+	} else if holdings, isListed, err := r.listJoinedPages(ctx, request); err != nil || isListed {
+		return holdings, err
 	}
+	r.unpinPositions()
 	holderTimes, staleKeys, err := r.mergeHoldings(ctx, party)
 	for deadline := time.Now().Add(r.Timeout); err == nil && len(staleKeys) != 0; holderTimes, staleKeys, err = r.mergeHoldings(ctx, party) {
 		if time.Now().After(deadline) {

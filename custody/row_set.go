@@ -247,6 +247,18 @@ func (s *rowSet) completeRow(spelling string) {
 	}
 }
 
+// hasLastEvents returns the StoredRows.HasLastEvents of all added keys.
+func (s *rowSet) hasLastEvents() bool {
+	for spelling, row := range s.rows {
+		decoded, _ := rules.DecodeState(row.State)
+		if row.Position != s.position || row.LastPosition != decoded.LastPosition || row.LastPosition == 0 && s.removed.MayContain([]byte(spelling), s.position) {
+			return false
+		}
+	}
+	// A condition also counts aliases, and the spellings that have only erased events.
+	return !s.hadLevel1
+}
+
 func (s *rowSet) hasKey(key string) bool { return s.spellings[key] != nil }
 
 // listRows returns the rows of those of keys that were added.

@@ -51,7 +51,7 @@ type Source interface {
 type viewSource struct{ view *view.View }
 
 func (s viewSource) ReadRows(ctx context.Context, query *Query, keys []string, listsChildren, hasAllFacts bool) (StoredRows, error) {
-	result := StoredRows{Shard: query.Shard}
+	result := StoredRows{Shard: query.Shard, HasLastEvents: true}
 	for part := range slices.Chunk(keys, rowsPerStep) {
 		options := ReadOptions{MinPosition: query.MinPosition, IsExactPosition: query.IsPinned, HasAllFacts: hasAllFacts, ListsChildren: listsChildren}
 		stored, _, position, err := ReadStoredRows(ctx, s.view, query.Shard, part, options, math.MaxInt)
@@ -62,7 +62,7 @@ func (s viewSource) ReadRows(ctx context.Context, query *Query, keys []string, l
 		if err != nil {
 			return result, err
 		}
-		result.Rows = append(result.Rows, stored.Rows...)
+		result.Rows, result.HasLastEvents = append(result.Rows, stored.Rows...), result.HasLastEvents && stored.HasLastEvents
 		query.PinPosition(position)
 		query.PinPosition(latest.Position)
 	}
@@ -73,7 +73,7 @@ func (s viewSource) ListKeys(ctx context.Context, query Query, request PageReque
 	if request.ListsCandidates {
 		return ListCandidatesAfter(ctx, s.view, query.Shard, request.Party, request.AfterKey, query.MinPosition, request.MaxCount)
 	}
-	return listJoinedHoldings(ctx, s.view, query.Shard, view.Positions{query.Shard: query.MinPosition}, request)
+	return listShardHoldings(ctx, s.view, query.Shard, view.Positions{query.Shard: query.MinPosition}, request)
 }
 
 func (s viewSource) ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (ExpiredCandidates, error) {

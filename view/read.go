@@ -25,6 +25,8 @@ type Row struct {
 	SkippedCount int
 	// FirstPosition is that of the row's first event, or 0 without a row.
 	FirstPosition uint64
+	// LastPosition is that of the row's last event, or of a later tombstone that has erased one of its events.
+	LastPosition uint64
 }
 
 // Positions maps shards to positions.
@@ -116,7 +118,7 @@ func (s *shardView) readRow(keyHash entry.KeyHash) Row {
 }
 
 func convertRow(row *snapshot.Row, position uint64) Row {
-	return Row{Position: position, Found: len(row.State) != 0, Key: row.Key, State: row.State, SkippedCount: int(row.SkippedCount), FirstPosition: row.FirstPosition}
+	return Row{Position: position, Found: len(row.State) != 0, Key: row.Key, State: row.State, SkippedCount: int(row.SkippedCount), FirstPosition: row.FirstPosition, LastPosition: row.LastPosition}
 }
 
 func (v *View) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -76,8 +76,10 @@ func callView[Response any](ctx context.Context, c *Client, address string, quer
 	callCtx = httptrace.WithClientTrace(callCtx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn.Store(&info.Conn) }})
 	connection := c.getConnection(address, query)
 	response, err := callUntilDeadline(callCtx, connection.service, query, deadline, call)
-	if err == nil {
-		err = query.History.checkView(ctx, c, viewShard{*conn.Load(), query.Shard}, response.Header())
+	for index, shard := range append([]entry.ShardName{query.Shard}, query.otherShards...) {
+		if err == nil {
+			err = query.History.checkView(ctx, c, viewShard{*conn.Load(), shard}, response.Header(), index)
+		}
 	}
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)

@@ -118,17 +118,10 @@ func serveAtPosition[Response any](ctx context.Context, h handler, query *api.Vi
 	if err != nil {
 		return nil, err
 	}
-	cursor, err := h.view.GetCursor(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
-	epochNumber, err := h.view.GetEpochNumber(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
 	result := connect.NewResponse(response)
-	result.Header().Set(cursorHeader, cursor.String())
-	result.Header().Set(epochHeader, strconv.FormatUint(epochNumber, 10))
+	if err := h.addHistoryHeaders(ctx, result.Header(), shard, 0); err != nil {
+		return nil, err
+	}
 	result.Header().Set(versionHeader, strconv.Itoa(custody.Version))
 	return result, nil
 }
@@ -213,10 +206,18 @@ func (h handler) listKeys(ctx context.Context, shard entry.ShardName, request *a
 	return holdings, err
 }
 
-func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
-	limit := int(cmp.Or(request.Msg.Limit, DefaultHoldingsLimit))
+// resolveLimit returns the number of keys that a request's limit selects.
+func resolveLimit(limit uint32) (int, error) {
 	if limit > MaxHoldingsLimit {
-		return nil, entry.Errorf(entry.CodeInvalidArgument, "limit is %d, the maximum is %d", limit, MaxHoldingsLimit)
+		return 0, entry.Errorf(entry.CodeInvalidArgument, "limit is %d, the maximum is %d", limit, MaxHoldingsLimit)
+	}
+	return int(cmp.Or(limit, DefaultHoldingsLimit)), nil
+}
+
+func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
+	limit, err := resolveLimit(request.Msg.Limit)
+	if err != nil {
+		return nil, err
 	}
 	read := func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
 		holdings, err := h.listKeys(ctx, shard, request.Msg, limit)

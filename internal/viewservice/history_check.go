@@ -18,6 +18,25 @@ const cursorHeader = "Chainlog-Cursor"
 // epochHeader has the number of the last epoch in that shard.
 const epochHeader = "Chainlog-Epoch"
 
+// formatHeaderName returns the name of cursorHeader or epochHeader for the request's query with the given index.
+func formatHeaderName(name string, queryIndex int) string {
+	if queryIndex == 0 {
+		return name
+	}
+	return name + "-" + strconv.Itoa(queryIndex)
+}
+
+func (h handler) addHistoryHeaders(ctx context.Context, header http.Header, shard entry.ShardName, queryIndex int) error {
+	cursor, err := h.view.GetCursor(ctx, shard)
+	if err != nil {
+		return err
+	}
+	epochNumber, err := h.view.GetEpochNumber(ctx, shard)
+	header.Set(formatHeaderName(cursorHeader, queryIndex), cursor.String())
+	header.Set(formatHeaderName(epochHeader, queryIndex), strconv.FormatUint(epochNumber, 10))
+	return err
+}
+
 // HistoryCheck compares the history of each view that answers one query with that of the replicas. A position
 // alone does not show that a view has missed a restore. It is safe for concurrent use.
 type HistoryCheck struct {
@@ -36,7 +55,8 @@ type viewShard struct {
 
 // checkView fails if a majority shows that the shard lacks the record in header, or if the latest signed head
 // contradicts it. A view of 9733fbdfae7e sends no header.
-func (h *HistoryCheck) checkView(ctx context.Context, c *Client, view viewShard, header http.Header) error {
+func (h *HistoryCheck) checkView(ctx context.Context, c *Client, view viewShard, header http.Header, queryIndex int) error {
+	cursorHeader, epochHeader := formatHeaderName(cursorHeader, queryIndex), formatHeaderName(epochHeader, queryIndex)
 	if h == nil || header.Get(cursorHeader) == "" {
 		return nil
 	}

@@ -65,7 +65,7 @@ func checkCursorsBesideLoneReplica(t *testing.T, cluster *fakecluster.Cluster, l
 	results := make([]error, len(headers))
 	for index, header := range headers {
 		group.Go(func() {
-			results[index] = (&HistoryCheck{AllowsOutage: true}).checkView(t.Context(), views, viewShard{shard: fakecluster.Shard}, header)
+			results[index] = (&HistoryCheck{AllowsOutage: true}).checkView(t.Context(), views, viewShard{shard: fakecluster.Shard}, header, 0)
 		})
 	}
 	group.Wait()

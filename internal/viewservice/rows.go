@@ -10,7 +10,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 )
 
-// The limits of one GetRows call. The shard applies no entry while the rows are read.
+// The limits of one GetRows call.
 const (
 	maxRowKeyCount   = 512
 	maxRowKeyBytes   = 48 << 10
@@ -31,7 +31,7 @@ func (h handler) GetRows(ctx context.Context, request *connect.Request[api.GetRo
 			return nil, err
 		}
 		latest, err := h.view.Get(ctx, shard, nil, position)
-		response := &api.GetRowsResponse{Position: position, LatestPosition: latest.Position, ViewVersion: custody.Version, KeyCount: uint32(keyCount)}
+		response := &api.GetRowsResponse{Position: position, LatestPosition: latest.Position, ViewVersion: custody.Version, KeyCount: uint32(keyCount), HasLastEvents: stored.HasLastEvents}
 		for _, row := range stored.Rows {
 			response.Rows = append(response.Rows, &api.StoredRow{Key: []byte(row.Key), State: row.State, Expired: row.IsExpired, ChildKeys: row.ChildKeys})
 		}

@@ -2,7 +2,6 @@ package viewservice
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -29,7 +28,7 @@ func (s Source) addAddresses(query custody.Query) Query {
 
 // ReadRows implements custody.Source.
 func (s Source) ReadRows(ctx context.Context, query *custody.Query, keys []string, listsChildren, hasAllFacts bool) (custody.StoredRows, error) {
-	result := custody.StoredRows{Shard: query.Shard}
+	result := custody.StoredRows{Shard: query.Shard, HasLastEvents: true}
 	for len(keys) > 0 {
 		var requested [][]byte
 		for byteCount := 0; len(requested) < min(len(keys), maxRowKeyCount) && byteCount < maxRowKeyBytes; {
@@ -53,7 +52,7 @@ func (s Source) ReadRows(ctx context.Context, query *custody.Query, keys []strin
 		for _, row := range response.Rows {
 			result.Rows = append(result.Rows, custody.StoredRow{Key: string(row.Key), State: row.State, IsExpired: row.Expired, ChildKeys: row.ChildKeys})
 		}
-		keys = keys[response.KeyCount:]
+		keys, result.HasLastEvents = keys[response.KeyCount:], result.HasLastEvents && response.HasLastEvents
 		query.PinPosition(response.Position)
 		query.PinPosition(response.LatestPosition)
 	}
@@ -89,33 +88,13 @@ func (s Source) ListIndexedKeys(ctx context.Context, query *custody.Query, after
 
 // ListExpiredCandidates implements custody.Source. It asks only views that Addresses lists for every shard.
 func (s Source) ListExpiredCandidates(ctx context.Context, minPositions view.Positions, party string) (custody.ExpiredCandidates, error) {
-	shards := slices.Sorted(maps.Keys(minPositions))
-	query := Query{Addresses: slices.Clone(s.Addresses[shards[0]]), Shard: shards[0], MinPosition: minPositions[shards[0]], History: s.History}
-	var otherQueries []*api.ViewQuery
-	for _, shard := range shards[1:] {
-		query.Addresses = slices.DeleteFunc(query.Addresses, func(address string) bool { return !slices.Contains(s.Addresses[shard], address) })
-		otherQueries = append(otherQueries, &api.ViewQuery{Shard: string(shard), MinPosition: minPositions[shard]})
+	response, shards, err := callJoiningViews(ctx, s, minPositions, func(ctx context.Context, service apiconnect.ViewServiceClient, queries []*api.ViewQuery) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
+		return service.ListExpiredCandidates(ctx, connect.NewRequest(&api.ListExpiredCandidatesRequest{Queries: queries, Party: party}))
+	})
+	if err != nil || len(response.GetPositions()) != len(shards) {
+		return custody.ExpiredCandidates{}, err
 	}
-	for query.otherShards = shards[1:]; len(query.Addresses) != 0; {
-		response, err := CallViews(ctx, s.Client, query, requireVersion(func(ctx context.Context, service apiconnect.ViewServiceClient, first *api.ViewQuery) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
-			return service.ListExpiredCandidates(ctx, connect.NewRequest(&api.ListExpiredCandidatesRequest{Queries: append([]*api.ViewQuery{first}, otherQueries...), Party: party}))
-		}))
-		switch code := entry.GetCode(err); {
-		case code == entry.CodeUnknownShard, code == entry.CodePermissionDenied, code == entry.CodeUnsupportedVersion:
-			// Separate views may have the shards.
-			return custody.ExpiredCandidates{}, nil
-		case response.GetIsIncomplete():
-			continue
-		case err != nil, len(response.Positions) != len(shards):
-			return custody.ExpiredCandidates{}, err
-		}
-		candidates := custody.ExpiredCandidates{Positions: view.Positions{}, Keys: convertKeys(response.Keys)}
-		for index, shard := range shards {
-			candidates.Positions[shard] = response.Positions[index]
-		}
-		return candidates, nil
-	}
-	return custody.ExpiredCandidates{}, nil
+	return custody.ExpiredCandidates{Positions: zipPositions(shards, response.Positions), Keys: convertKeys(response.Keys)}, nil
 }
 
 // ListKeys implements custody.Source. Its pages have no HolderTimes.

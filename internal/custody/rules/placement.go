@@ -1,6 +1,11 @@
 package rules
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
+)
 
 // Placement is the part of a Shipment that an index lists.
 type Placement struct {
@@ -20,12 +25,9 @@ func (m *Merger) FindPlacement(key string) (placement Placement) {
 	r := &m.resolver
 	r.Rows, r.IncompleteKeys, r.keyErasures = m, nil, m.keyErasures
 	placement.Key, placement.HasOwnHold = row.Addresses[0].Key, len(row.openHolds) != 0
-	if latest := r.FindPossession(key, &row.State); len(latest.Holder) != 0 {
-		placement.Holder, placement.HolderTime = string(latest.Holder), latest.Order.Time
-	}
-	m.addLinkedRows(r.linkedRows)
+	// FindPossession finds these links cached.
 	if row.Facts.HasParent() || row.Facts.HasEvictedLink() {
-		links, gaps := r.listLinks(key, r.getEffectiveState(&row.State))
+		links, gaps := r.getLinks(key, r.getEffectiveState(&row.State), true)
 		for _, l := range links {
 			if l.end == maxOrder {
 				placement.Container = cmp.Or(placement.Container, l.parentKey)
@@ -37,6 +39,10 @@ func (m *Merger) FindPlacement(key string) (placement Placement) {
 			}
 		}
 	}
+	if latest := r.FindPossession(key, &row.State); len(latest.Holder) != 0 {
+		placement.Holder, placement.HolderTime = string(latest.Holder), latest.Order.Time
+	}
+	m.addLinkedRows(r.linkedRows)
 	m.IncompleteKeys = append(m.IncompleteKeys, r.IncompleteKeys...)
 	return placement
 }
@@ -45,4 +51,28 @@ func (m *Merger) FindPlacement(key string) (placement Placement) {
 func (m *Merger) HasRowInMemory(key string) bool {
 	row := m.Shipments[key]
 	return row != nil && row.isInMemory
+}
+
+// RaiseCombinedPositions raises positions to the last position of each row of a normalized key and of its
+// past and present ancestors, if those rows are in several shards.
+func (m *Merger) RaiseCombinedPositions(key string, positions map[entry.ShardName]uint64) {
+	row := m.findRow(key)
+	if len(row.shardFacts) < 2 && !row.Facts.HasParent() {
+		return
+	}
+	var parts []shardFacts
+	isListed := map[*MergedRow]bool{row: true}
+	for queue := []*MergedRow{row}; len(queue) != 0; queue = queue[1:] {
+		parts = append(parts, queue[0].shardFacts...)
+		for _, parent := range queue[0].Facts.ListParents() {
+			if parentRow := m.findRow(parent); !isListed[parentRow] {
+				queue, isListed[parentRow] = append(queue, parentRow), true
+			}
+		}
+	}
+	if slices.ContainsFunc(parts, func(part shardFacts) bool { return part.shard != parts[0].shard }) {
+		for _, part := range parts {
+			positions[part.shard] = max(positions[part.shard], part.lastPosition)
+		}
+	}
 }

@@ -68,11 +68,10 @@ type linkList struct {
 
 // getLinks returns the result of listLinks, which is cached if isParent is set.
 func (r *Resolver) getLinks(key string, row *State, isParent bool) ([]link, []factGap) {
-	if !isParent {
-		return r.listLinks(key, row)
-	}
 	list, found := r.parentLinks[row]
-	if !found {
+	if !found && !isParent {
+		return r.listLinks(key, row)
+	} else if !found {
 		if r.parentLinks == nil {
 			r.parentLinks = map[*State]linkList{}
 		}

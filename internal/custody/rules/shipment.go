@@ -37,6 +37,8 @@ type Shipment struct {
 type StoredRows struct {
 	Shard entry.ShardName
 	Rows  []StoredRow
+	// HasLastEvents reports that no requested key has an erased or expired event after the last one in its rows.
+	HasLastEvents bool
 }
 
 // StoredRow is a row under its stored key.

@@ -511,8 +511,10 @@ type GetRowsResponse struct {
 	KeyCount uint32 `protobuf:"varint,5,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// The position that the view had reached. An expiry or erasure up to it may have removed child_keys.
 	LatestPosition uint64 `protobuf:"varint,6,opt,name=latest_position,json=latestPosition,proto3" json:"latest_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Each key's last event, erased or expired ones included, is the last one in its rows. A key without rows has none.
+	HasLastEvents bool `protobuf:"varint,7,opt,name=has_last_events,json=hasLastEvents,proto3" json:"has_last_events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRowsResponse) Reset() {
@@ -578,6 +580,13 @@ func (x *GetRowsResponse) GetLatestPosition() uint64 {
 		return x.LatestPosition
 	}
 	return 0
+}
+
+func (x *GetRowsResponse) GetHasLastEvents() bool {
+	if x != nil {
+		return x.HasLastEvents
+	}
+	return false
 }
 
 type StoredRow struct {
@@ -827,6 +836,157 @@ func (x *ListHoldingsResponse) GetRawKeys() [][]byte {
 	return nil
 }
 
+type ListJoinedHoldingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least two distinct shards. The first one's wait_ms applies to all.
+	Queries []*ViewQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	Party   string       `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	// As in ListHoldingsRequest.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The last key of the previous response.
+	AfterKey      []byte `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJoinedHoldingsRequest) Reset() {
+	*x = ListJoinedHoldingsRequest{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJoinedHoldingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJoinedHoldingsRequest) ProtoMessage() {}
+
+func (x *ListJoinedHoldingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJoinedHoldingsRequest.ProtoReflect.Descriptor instead.
+func (*ListJoinedHoldingsRequest) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListJoinedHoldingsRequest) GetQueries() []*ViewQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *ListJoinedHoldingsRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *ListJoinedHoldingsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListJoinedHoldingsRequest) GetAfterKey() []byte {
+	if x != nil {
+		return x.AfterKey
+	}
+	return nil
+}
+
+type ListJoinedHoldingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query.
+	Positions []uint64 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// In ascending order.
+	Keys      [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Truncated bool     `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// One for each query. No later event of its shard has changed a shipment whose holder depends on several shards.
+	CombinedPositions []uint64 `protobuf:"varint,4,rep,packed,name=combined_positions,json=combinedPositions,proto3" json:"combined_positions,omitempty"`
+	// The view is still building its index. Repeat the call.
+	IsIncomplete  bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJoinedHoldingsResponse) Reset() {
+	*x = ListJoinedHoldingsResponse{}
+	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJoinedHoldingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJoinedHoldingsResponse) ProtoMessage() {}
+
+func (x *ListJoinedHoldingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJoinedHoldingsResponse.ProtoReflect.Descriptor instead.
+func (*ListJoinedHoldingsResponse) Descriptor() ([]byte, []int) {
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListJoinedHoldingsResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ListJoinedHoldingsResponse) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListJoinedHoldingsResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *ListJoinedHoldingsResponse) GetCombinedPositions() []uint64 {
+	if x != nil {
+		return x.CombinedPositions
+	}
+	return nil
+}
+
+func (x *ListJoinedHoldingsResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 type ListIndexedKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *ViewQuery             `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
@@ -838,7 +998,7 @@ type ListIndexedKeysRequest struct {
 
 func (x *ListIndexedKeysRequest) Reset() {
 	*x = ListIndexedKeysRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	mi := &file_chainlog_v1_view_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1010,7 @@ func (x *ListIndexedKeysRequest) String() string {
 func (*ListIndexedKeysRequest) ProtoMessage() {}
 
 func (x *ListIndexedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[11]
+	mi := &file_chainlog_v1_view_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1023,7 @@ func (x *ListIndexedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexedKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListIndexedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{11}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListIndexedKeysRequest) GetQuery() *ViewQuery {
@@ -898,7 +1058,7 @@ type ListIndexedKeysResponse struct {
 
 func (x *ListIndexedKeysResponse) Reset() {
 	*x = ListIndexedKeysResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	mi := &file_chainlog_v1_view_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1070,7 @@ func (x *ListIndexedKeysResponse) String() string {
 func (*ListIndexedKeysResponse) ProtoMessage() {}
 
 func (x *ListIndexedKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[12]
+	mi := &file_chainlog_v1_view_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1083,7 @@ func (x *ListIndexedKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexedKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListIndexedKeysResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{12}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListIndexedKeysResponse) GetPosition() uint64 {
@@ -972,7 +1132,7 @@ type ListExpiredCandidatesRequest struct {
 
 func (x *ListExpiredCandidatesRequest) Reset() {
 	*x = ListExpiredCandidatesRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	mi := &file_chainlog_v1_view_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1144,7 @@ func (x *ListExpiredCandidatesRequest) String() string {
 func (*ListExpiredCandidatesRequest) ProtoMessage() {}
 
 func (x *ListExpiredCandidatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[13]
+	mi := &file_chainlog_v1_view_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1157,7 @@ func (x *ListExpiredCandidatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListExpiredCandidatesRequest.ProtoReflect.Descriptor instead.
 func (*ListExpiredCandidatesRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{13}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListExpiredCandidatesRequest) GetQueries() []*ViewQuery {
@@ -1028,7 +1188,7 @@ type ListExpiredCandidatesResponse struct {
 
 func (x *ListExpiredCandidatesResponse) Reset() {
 	*x = ListExpiredCandidatesResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	mi := &file_chainlog_v1_view_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1200,7 @@ func (x *ListExpiredCandidatesResponse) String() string {
 func (*ListExpiredCandidatesResponse) ProtoMessage() {}
 
 func (x *ListExpiredCandidatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[14]
+	mi := &file_chainlog_v1_view_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1213,7 @@ func (x *ListExpiredCandidatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListExpiredCandidatesResponse.ProtoReflect.Descriptor instead.
 func (*ListExpiredCandidatesResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{14}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListExpiredCandidatesResponse) GetPositions() []uint64 {
@@ -1086,7 +1246,7 @@ type GetDigestRequest struct {
 
 func (x *GetDigestRequest) Reset() {
 	*x = GetDigestRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[15]
+	mi := &file_chainlog_v1_view_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1258,7 @@ func (x *GetDigestRequest) String() string {
 func (*GetDigestRequest) ProtoMessage() {}
 
 func (x *GetDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[15]
+	mi := &file_chainlog_v1_view_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1271,7 @@ func (x *GetDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestRequest.ProtoReflect.Descriptor instead.
 func (*GetDigestRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{15}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetDigestRequest) GetQuery() *ViewQuery {
@@ -1134,7 +1294,7 @@ type GetDigestResponse struct {
 
 func (x *GetDigestResponse) Reset() {
 	*x = GetDigestResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[16]
+	mi := &file_chainlog_v1_view_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1306,7 @@ func (x *GetDigestResponse) String() string {
 func (*GetDigestResponse) ProtoMessage() {}
 
 func (x *GetDigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[16]
+	mi := &file_chainlog_v1_view_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1319,7 @@ func (x *GetDigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestResponse.ProtoReflect.Descriptor instead.
 func (*GetDigestResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{16}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetDigestResponse) GetPosition() uint64 {
@@ -1198,7 +1358,7 @@ type GetViewStatusRequest struct {
 
 func (x *GetViewStatusRequest) Reset() {
 	*x = GetViewStatusRequest{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[17]
+	mi := &file_chainlog_v1_view_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1370,7 @@ func (x *GetViewStatusRequest) String() string {
 func (*GetViewStatusRequest) ProtoMessage() {}
 
 func (x *GetViewStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[17]
+	mi := &file_chainlog_v1_view_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1383,7 @@ func (x *GetViewStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetViewStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetViewStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{17}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{19}
 }
 
 type GetViewStatusResponse struct {
@@ -1235,7 +1395,7 @@ type GetViewStatusResponse struct {
 
 func (x *GetViewStatusResponse) Reset() {
 	*x = GetViewStatusResponse{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[18]
+	mi := &file_chainlog_v1_view_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1407,7 @@ func (x *GetViewStatusResponse) String() string {
 func (*GetViewStatusResponse) ProtoMessage() {}
 
 func (x *GetViewStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[18]
+	mi := &file_chainlog_v1_view_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1420,7 @@ func (x *GetViewStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetViewStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetViewStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{18}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetViewStatusResponse) GetShards() []*ViewShardStatus {
@@ -1288,7 +1448,7 @@ type ViewShardStatus struct {
 
 func (x *ViewShardStatus) Reset() {
 	*x = ViewShardStatus{}
-	mi := &file_chainlog_v1_view_proto_msgTypes[19]
+	mi := &file_chainlog_v1_view_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1460,7 @@ func (x *ViewShardStatus) String() string {
 func (*ViewShardStatus) ProtoMessage() {}
 
 func (x *ViewShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chainlog_v1_view_proto_msgTypes[19]
+	mi := &file_chainlog_v1_view_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1473,7 @@ func (x *ViewShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewShardStatus.ProtoReflect.Descriptor instead.
 func (*ViewShardStatus) Descriptor() ([]byte, []int) {
-	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{19}
+	return file_chainlog_v1_view_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ViewShardStatus) GetShard() string {
@@ -1404,13 +1564,14 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12%\n" +
 	"\x0elists_children\x18\x03 \x01(\bR\rlistsChildren\x12%\n" +
 	"\x0eexact_position\x18\x04 \x01(\bR\rexactPosition\x12\x1b\n" +
-	"\tall_facts\x18\x05 \x01(\bR\ballFacts\"\xc8\x01\n" +
+	"\tall_facts\x18\x05 \x01(\bR\ballFacts\"\xf0\x01\n" +
 	"\x0fGetRowsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fview_version\x18\x02 \x01(\rR\vviewVersion\x12*\n" +
 	"\x04rows\x18\x04 \x03(\v2\x16.chainlog.v1.StoredRowR\x04rows\x12\x1b\n" +
 	"\tkey_count\x18\x05 \x01(\rR\bkeyCount\x12'\n" +
-	"\x0flatest_position\x18\x06 \x01(\x04R\x0elatestPositionJ\x04\b\x03\x10\x04\"l\n" +
+	"\x0flatest_position\x18\x06 \x01(\x04R\x0elatestPosition\x12&\n" +
+	"\x0fhas_last_events\x18\a \x01(\bR\rhasLastEventsJ\x04\b\x03\x10\x04\"l\n" +
 	"\tStoredRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x1d\n" +
@@ -1430,7 +1591,18 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1b\n" +
 	"\tnext_page\x18\x04 \x01(\fR\bnextPage\x12%\n" +
 	"\x0ecandidate_keys\x18\x05 \x03(\fR\rcandidateKeys\x12\x19\n" +
-	"\braw_keys\x18\x06 \x03(\fR\arawKeys\"m\n" +
+	"\braw_keys\x18\x06 \x03(\fR\arawKeys\"\x96\x01\n" +
+	"\x19ListJoinedHoldingsRequest\x120\n" +
+	"\aqueries\x18\x01 \x03(\v2\x16.chainlog.v1.ViewQueryR\aqueries\x12\x14\n" +
+	"\x05party\x18\x02 \x01(\tR\x05party\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tafter_key\x18\x04 \x01(\fR\bafterKey\"\xc0\x01\n" +
+	"\x1aListJoinedHoldingsResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1c\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12-\n" +
+	"\x12combined_positions\x18\x04 \x03(\x04R\x11combinedPositions\x12#\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"m\n" +
 	"\x16ListIndexedKeysRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.chainlog.v1.ViewQueryR\x05query\x12%\n" +
 	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\"\xc8\x01\n" +
@@ -1465,10 +1637,11 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\rrestored_from\x18\x05 \x01(\x04R\frestoredFrom\x12/\n" +
 	"\x13attested_checkpoint\x18\x06 \x01(\x04R\x12attestedCheckpoint\x12\x1f\n" +
 	"\valarm_count\x18\a \x01(\x04R\n" +
-	"alarmCount2\xec\x04\n" +
+	"alarmCount2\xd3\x05\n" +
 	"\vViewService\x12P\n" +
 	"\vGetShipment\x12\x1f.chainlog.v1.GetShipmentRequest\x1a .chainlog.v1.GetShipmentResponse\x12S\n" +
-	"\fListHoldings\x12 .chainlog.v1.ListHoldingsRequest\x1a!.chainlog.v1.ListHoldingsResponse\x12D\n" +
+	"\fListHoldings\x12 .chainlog.v1.ListHoldingsRequest\x1a!.chainlog.v1.ListHoldingsResponse\x12e\n" +
+	"\x12ListJoinedHoldings\x12&.chainlog.v1.ListJoinedHoldingsRequest\x1a'.chainlog.v1.ListJoinedHoldingsResponse\x12D\n" +
 	"\aGetRows\x12\x1b.chainlog.v1.GetRowsRequest\x1a\x1c.chainlog.v1.GetRowsResponse\x12\\\n" +
 	"\x0fListIndexedKeys\x12#.chainlog.v1.ListIndexedKeysRequest\x1a$.chainlog.v1.ListIndexedKeysResponse\x12n\n" +
 	"\x15ListExpiredCandidates\x12).chainlog.v1.ListExpiredCandidatesRequest\x1a*.chainlog.v1.ListExpiredCandidatesResponse\x12J\n" +
@@ -1487,7 +1660,7 @@ func file_chainlog_v1_view_proto_rawDescGZIP() []byte {
 	return file_chainlog_v1_view_proto_rawDescData
 }
 
-var file_chainlog_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_chainlog_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_chainlog_v1_view_proto_goTypes = []any{
 	(*ViewQuery)(nil),                     // 0: chainlog.v1.ViewQuery
 	(*GetShipmentRequest)(nil),            // 1: chainlog.v1.GetShipmentRequest
@@ -1500,15 +1673,17 @@ var file_chainlog_v1_view_proto_goTypes = []any{
 	(*StoredRow)(nil),                     // 8: chainlog.v1.StoredRow
 	(*ListHoldingsRequest)(nil),           // 9: chainlog.v1.ListHoldingsRequest
 	(*ListHoldingsResponse)(nil),          // 10: chainlog.v1.ListHoldingsResponse
-	(*ListIndexedKeysRequest)(nil),        // 11: chainlog.v1.ListIndexedKeysRequest
-	(*ListIndexedKeysResponse)(nil),       // 12: chainlog.v1.ListIndexedKeysResponse
-	(*ListExpiredCandidatesRequest)(nil),  // 13: chainlog.v1.ListExpiredCandidatesRequest
-	(*ListExpiredCandidatesResponse)(nil), // 14: chainlog.v1.ListExpiredCandidatesResponse
-	(*GetDigestRequest)(nil),              // 15: chainlog.v1.GetDigestRequest
-	(*GetDigestResponse)(nil),             // 16: chainlog.v1.GetDigestResponse
-	(*GetViewStatusRequest)(nil),          // 17: chainlog.v1.GetViewStatusRequest
-	(*GetViewStatusResponse)(nil),         // 18: chainlog.v1.GetViewStatusResponse
-	(*ViewShardStatus)(nil),               // 19: chainlog.v1.ViewShardStatus
+	(*ListJoinedHoldingsRequest)(nil),     // 11: chainlog.v1.ListJoinedHoldingsRequest
+	(*ListJoinedHoldingsResponse)(nil),    // 12: chainlog.v1.ListJoinedHoldingsResponse
+	(*ListIndexedKeysRequest)(nil),        // 13: chainlog.v1.ListIndexedKeysRequest
+	(*ListIndexedKeysResponse)(nil),       // 14: chainlog.v1.ListIndexedKeysResponse
+	(*ListExpiredCandidatesRequest)(nil),  // 15: chainlog.v1.ListExpiredCandidatesRequest
+	(*ListExpiredCandidatesResponse)(nil), // 16: chainlog.v1.ListExpiredCandidatesResponse
+	(*GetDigestRequest)(nil),              // 17: chainlog.v1.GetDigestRequest
+	(*GetDigestResponse)(nil),             // 18: chainlog.v1.GetDigestResponse
+	(*GetViewStatusRequest)(nil),          // 19: chainlog.v1.GetViewStatusRequest
+	(*GetViewStatusResponse)(nil),         // 20: chainlog.v1.GetViewStatusResponse
+	(*ViewShardStatus)(nil),               // 21: chainlog.v1.ViewShardStatus
 }
 var file_chainlog_v1_view_proto_depIdxs = []int32{
 	0,  // 0: chainlog.v1.GetShipmentRequest.query:type_name -> chainlog.v1.ViewQuery
@@ -1518,29 +1693,32 @@ var file_chainlog_v1_view_proto_depIdxs = []int32{
 	0,  // 4: chainlog.v1.GetRowsRequest.query:type_name -> chainlog.v1.ViewQuery
 	8,  // 5: chainlog.v1.GetRowsResponse.rows:type_name -> chainlog.v1.StoredRow
 	0,  // 6: chainlog.v1.ListHoldingsRequest.query:type_name -> chainlog.v1.ViewQuery
-	0,  // 7: chainlog.v1.ListIndexedKeysRequest.query:type_name -> chainlog.v1.ViewQuery
-	0,  // 8: chainlog.v1.ListExpiredCandidatesRequest.queries:type_name -> chainlog.v1.ViewQuery
-	0,  // 9: chainlog.v1.GetDigestRequest.query:type_name -> chainlog.v1.ViewQuery
-	19, // 10: chainlog.v1.GetViewStatusResponse.shards:type_name -> chainlog.v1.ViewShardStatus
-	1,  // 11: chainlog.v1.ViewService.GetShipment:input_type -> chainlog.v1.GetShipmentRequest
-	9,  // 12: chainlog.v1.ViewService.ListHoldings:input_type -> chainlog.v1.ListHoldingsRequest
-	6,  // 13: chainlog.v1.ViewService.GetRows:input_type -> chainlog.v1.GetRowsRequest
-	11, // 14: chainlog.v1.ViewService.ListIndexedKeys:input_type -> chainlog.v1.ListIndexedKeysRequest
-	13, // 15: chainlog.v1.ViewService.ListExpiredCandidates:input_type -> chainlog.v1.ListExpiredCandidatesRequest
-	15, // 16: chainlog.v1.ViewService.GetDigest:input_type -> chainlog.v1.GetDigestRequest
-	17, // 17: chainlog.v1.ViewService.GetViewStatus:input_type -> chainlog.v1.GetViewStatusRequest
-	2,  // 18: chainlog.v1.ViewService.GetShipment:output_type -> chainlog.v1.GetShipmentResponse
-	10, // 19: chainlog.v1.ViewService.ListHoldings:output_type -> chainlog.v1.ListHoldingsResponse
-	7,  // 20: chainlog.v1.ViewService.GetRows:output_type -> chainlog.v1.GetRowsResponse
-	12, // 21: chainlog.v1.ViewService.ListIndexedKeys:output_type -> chainlog.v1.ListIndexedKeysResponse
-	14, // 22: chainlog.v1.ViewService.ListExpiredCandidates:output_type -> chainlog.v1.ListExpiredCandidatesResponse
-	16, // 23: chainlog.v1.ViewService.GetDigest:output_type -> chainlog.v1.GetDigestResponse
-	18, // 24: chainlog.v1.ViewService.GetViewStatus:output_type -> chainlog.v1.GetViewStatusResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 7: chainlog.v1.ListJoinedHoldingsRequest.queries:type_name -> chainlog.v1.ViewQuery
+	0,  // 8: chainlog.v1.ListIndexedKeysRequest.query:type_name -> chainlog.v1.ViewQuery
+	0,  // 9: chainlog.v1.ListExpiredCandidatesRequest.queries:type_name -> chainlog.v1.ViewQuery
+	0,  // 10: chainlog.v1.GetDigestRequest.query:type_name -> chainlog.v1.ViewQuery
+	21, // 11: chainlog.v1.GetViewStatusResponse.shards:type_name -> chainlog.v1.ViewShardStatus
+	1,  // 12: chainlog.v1.ViewService.GetShipment:input_type -> chainlog.v1.GetShipmentRequest
+	9,  // 13: chainlog.v1.ViewService.ListHoldings:input_type -> chainlog.v1.ListHoldingsRequest
+	11, // 14: chainlog.v1.ViewService.ListJoinedHoldings:input_type -> chainlog.v1.ListJoinedHoldingsRequest
+	6,  // 15: chainlog.v1.ViewService.GetRows:input_type -> chainlog.v1.GetRowsRequest
+	13, // 16: chainlog.v1.ViewService.ListIndexedKeys:input_type -> chainlog.v1.ListIndexedKeysRequest
+	15, // 17: chainlog.v1.ViewService.ListExpiredCandidates:input_type -> chainlog.v1.ListExpiredCandidatesRequest
+	17, // 18: chainlog.v1.ViewService.GetDigest:input_type -> chainlog.v1.GetDigestRequest
+	19, // 19: chainlog.v1.ViewService.GetViewStatus:input_type -> chainlog.v1.GetViewStatusRequest
+	2,  // 20: chainlog.v1.ViewService.GetShipment:output_type -> chainlog.v1.GetShipmentResponse
+	10, // 21: chainlog.v1.ViewService.ListHoldings:output_type -> chainlog.v1.ListHoldingsResponse
+	12, // 22: chainlog.v1.ViewService.ListJoinedHoldings:output_type -> chainlog.v1.ListJoinedHoldingsResponse
+	7,  // 23: chainlog.v1.ViewService.GetRows:output_type -> chainlog.v1.GetRowsResponse
+	14, // 24: chainlog.v1.ViewService.ListIndexedKeys:output_type -> chainlog.v1.ListIndexedKeysResponse
+	16, // 25: chainlog.v1.ViewService.ListExpiredCandidates:output_type -> chainlog.v1.ListExpiredCandidatesResponse
+	18, // 26: chainlog.v1.ViewService.GetDigest:output_type -> chainlog.v1.GetDigestResponse
+	20, // 27: chainlog.v1.ViewService.GetViewStatus:output_type -> chainlog.v1.GetViewStatusResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_chainlog_v1_view_proto_init() }
@@ -1554,7 +1732,7 @@ func file_chainlog_v1_view_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chainlog_v1_view_proto_rawDesc), len(file_chainlog_v1_view_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

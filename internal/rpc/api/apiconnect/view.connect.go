@@ -38,6 +38,9 @@ const (
 	// ViewServiceListHoldingsProcedure is the fully-qualified name of the ViewService's ListHoldings
 	// RPC.
 	ViewServiceListHoldingsProcedure = "/chainlog.v1.ViewService/ListHoldings"
+	// ViewServiceListJoinedHoldingsProcedure is the fully-qualified name of the ViewService's
+	// ListJoinedHoldings RPC.
+	ViewServiceListJoinedHoldingsProcedure = "/chainlog.v1.ViewService/ListJoinedHoldings"
 	// ViewServiceGetRowsProcedure is the fully-qualified name of the ViewService's GetRows RPC.
 	ViewServiceGetRowsProcedure = "/chainlog.v1.ViewService/GetRows"
 	// ViewServiceListIndexedKeysProcedure is the fully-qualified name of the ViewService's
@@ -59,6 +62,8 @@ type ViewServiceClient interface {
 	GetShipment(context.Context, *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error)
 	// ListHoldings returns the keys that a party holds.
 	ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error)
+	// ListJoinedHoldings is ListHoldings for exactly the given shards, which the view must hold.
+	ListJoinedHoldings(context.Context, *connect.Request[api.ListJoinedHoldingsRequest]) (*connect.Response[api.ListJoinedHoldingsResponse], error)
 	// GetRows returns stored rows, for a client that merges those of several shards.
 	GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error)
 	// ListIndexedKeys returns the keys whose expired rows the candidates of ListHoldings cover.
@@ -92,6 +97,12 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+ViewServiceListHoldingsProcedure,
 			connect.WithSchema(viewServiceMethods.ByName("ListHoldings")),
+			connect.WithClientOptions(opts...),
+		),
+		listJoinedHoldings: connect.NewClient[api.ListJoinedHoldingsRequest, api.ListJoinedHoldingsResponse](
+			httpClient,
+			baseURL+ViewServiceListJoinedHoldingsProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("ListJoinedHoldings")),
 			connect.WithClientOptions(opts...),
 		),
 		getRows: connect.NewClient[api.GetRowsRequest, api.GetRowsResponse](
@@ -131,6 +142,7 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type viewServiceClient struct {
 	getShipment           *connect.Client[api.GetShipmentRequest, api.GetShipmentResponse]
 	listHoldings          *connect.Client[api.ListHoldingsRequest, api.ListHoldingsResponse]
+	listJoinedHoldings    *connect.Client[api.ListJoinedHoldingsRequest, api.ListJoinedHoldingsResponse]
 	getRows               *connect.Client[api.GetRowsRequest, api.GetRowsResponse]
 	listIndexedKeys       *connect.Client[api.ListIndexedKeysRequest, api.ListIndexedKeysResponse]
 	listExpiredCandidates *connect.Client[api.ListExpiredCandidatesRequest, api.ListExpiredCandidatesResponse]
@@ -146,6 +158,11 @@ func (c *viewServiceClient) GetShipment(ctx context.Context, req *connect.Reques
 // ListHoldings calls chainlog.v1.ViewService.ListHoldings.
 func (c *viewServiceClient) ListHoldings(ctx context.Context, req *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
 	return c.listHoldings.CallUnary(ctx, req)
+}
+
+// ListJoinedHoldings calls chainlog.v1.ViewService.ListJoinedHoldings.
+func (c *viewServiceClient) ListJoinedHoldings(ctx context.Context, req *connect.Request[api.ListJoinedHoldingsRequest]) (*connect.Response[api.ListJoinedHoldingsResponse], error) {
+	return c.listJoinedHoldings.CallUnary(ctx, req)
 }
 
 // GetRows calls chainlog.v1.ViewService.GetRows.
@@ -179,6 +196,8 @@ type ViewServiceHandler interface {
 	GetShipment(context.Context, *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error)
 	// ListHoldings returns the keys that a party holds.
 	ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error)
+	// ListJoinedHoldings is ListHoldings for exactly the given shards, which the view must hold.
+	ListJoinedHoldings(context.Context, *connect.Request[api.ListJoinedHoldingsRequest]) (*connect.Response[api.ListJoinedHoldingsResponse], error)
 	// GetRows returns stored rows, for a client that merges those of several shards.
 	GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error)
 	// ListIndexedKeys returns the keys whose expired rows the candidates of ListHoldings cover.
@@ -208,6 +227,12 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		ViewServiceListHoldingsProcedure,
 		svc.ListHoldings,
 		connect.WithSchema(viewServiceMethods.ByName("ListHoldings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	viewServiceListJoinedHoldingsHandler := connect.NewUnaryHandler(
+		ViewServiceListJoinedHoldingsProcedure,
+		svc.ListJoinedHoldings,
+		connect.WithSchema(viewServiceMethods.ByName("ListJoinedHoldings")),
 		connect.WithHandlerOptions(opts...),
 	)
 	viewServiceGetRowsHandler := connect.NewUnaryHandler(
@@ -246,6 +271,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceGetShipmentHandler.ServeHTTP(w, r)
 		case ViewServiceListHoldingsProcedure:
 			viewServiceListHoldingsHandler.ServeHTTP(w, r)
+		case ViewServiceListJoinedHoldingsProcedure:
+			viewServiceListJoinedHoldingsHandler.ServeHTTP(w, r)
 		case ViewServiceGetRowsProcedure:
 			viewServiceGetRowsHandler.ServeHTTP(w, r)
 		case ViewServiceListIndexedKeysProcedure:
@@ -271,6 +298,10 @@ func (UnimplementedViewServiceHandler) GetShipment(context.Context, *connect.Req
 
 func (UnimplementedViewServiceHandler) ListHoldings(context.Context, *connect.Request[api.ListHoldingsRequest]) (*connect.Response[api.ListHoldingsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListHoldings is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) ListJoinedHoldings(context.Context, *connect.Request[api.ListJoinedHoldingsRequest]) (*connect.Response[api.ListJoinedHoldingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("chainlog.v1.ViewService.ListJoinedHoldings is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) GetRows(context.Context, *connect.Request[api.GetRowsRequest]) (*connect.Response[api.GetRowsResponse], error) {
