@@ -35,11 +35,16 @@ func ListHoldings(ctx context.Context, v *view.View, shard entry.ShardName, part
 // The first call for a shard builds an index, which the view then keeps current. A call also reads the histories that the party's keys
 // may depend on and the view lacks, which needs a majority of the replicas. If ctx ends during either, the error is [ErrIndexIncomplete].
 func ListHoldingsAfter(ctx context.Context, v *view.View, shard entry.ShardName, party, afterKey string, minPosition uint64, maxCount int) (Holdings, error) {
+	return ListPage(ctx, v, shard, minPosition, PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount})
+}
+
+// ListPage is [ListHoldingsAfter] for a request without ListsCandidates.
+func ListPage(ctx context.Context, v *view.View, shard entry.ShardName, minPosition uint64, request PageRequest) (Holdings, error) {
 	minPositions, err := findCoveredPositions(ctx, v, shard, minPosition)
 	if err != nil {
 		return Holdings{}, err
 	}
-	return listShardHoldings(ctx, v, shard, minPositions, PageRequest{Party: party, AfterKey: afterKey, MaxCount: maxCount})
+	return listShardHoldings(ctx, v, shard, minPositions, request)
 }
 
 // findCoveredPositions returns the minimum position of each shard that shard covers.
@@ -69,6 +74,11 @@ func ListJoinedHoldings(ctx context.Context, v *view.View, minPositions view.Pos
 		return JoinedHoldings{}, err
 	}
 	defer index.Release()
+	if request.BeforeListing != nil {
+		if err := request.BeforeListing(); err != nil {
+			return JoinedHoldings{}, err
+		}
+	}
 	page := JoinedHoldings{Positions: view.Positions{}, CombinedPositions: index.State.combinedPositions}
 	for shard := range minPositions {
 		page.Positions[shard] = index.Version.GetPosition(shard)

@@ -92,3 +92,28 @@ func TestUnresolvedKeyIsResolvedAtThePositionOfItsPage(t *testing.T) {
 	}
 	c.requireHoldings("importer", "box")
 }
+
+// BenchmarkHoldingsAfterAHandOver hands over a container with 100,000 items, and reads a page.
+func BenchmarkHoldingsAfterAHandOver(b *testing.B) {
+	const itemCount, prefix = 100_000, "https://id.gs1.org/00/"
+	tester, events := viewtest.New(b, NewDefinition()), make([]entry.Event, 500)
+	newPacking := func(key, item string) entry.Event {
+		return entry.NewEvent("packing", []byte(key), []byte(`{"eventTime":"2020-01-01T00:00:00Z",`+formatPacking("ADD", "vessel", item)+`}`))
+	}
+	tester.AppendEvents(viewtest.DefaultSubject, newPacking("vessel", "item"))
+	for start := 0; start < itemCount; start += len(events) {
+		for index := range events {
+			item := fmt.Sprintf("%s%017dx", prefix, start+index)
+			events[index] = newPacking(item, item)
+		}
+		tester.AppendEvents(viewtest.DefaultSubject, events...)
+	}
+	testutil.Must(ListHoldings(b.Context(), tester.View, viewtest.Shard, "carrier", 0, 1))
+	for number := 0; b.Loop(); number++ {
+		party := fmt.Sprint("carrier", number)
+		position := tester.Append("vessel", "loaded", `{"holder":"`+party+`"}`)
+		if page, err := ListHoldings(b.Context(), tester.View, viewtest.Shard, party, position, 10); err != nil || len(page.Keys) != 10 {
+			b.Fatalf("the page has %d keys, expected 10; error: %v", len(page.Keys), err)
+		}
+	}
+}

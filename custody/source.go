@@ -33,6 +33,8 @@ type PageRequest struct {
 	MaxCount        int
 	// ListsCandidates selects the keys of [ListCandidatesAfter].
 	ListsCandidates bool
+	// BeforeListing, if set, is called in the view's process after the last wait for a page of holdings, for example to reserve its memory.
+	BeforeListing func() error
 }
 
 // Source gives a Reader the rows of single shards, from a view in this process or in another.

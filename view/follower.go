@@ -29,6 +29,8 @@ const (
 	roundInterval = 20 * time.Millisecond
 	// rowsPerBuildRound is the number of existing rows that one round adds to a new state.
 	rowsPerBuildRound = 8 * rowsPerStep
+	// behindPauseFactor is the ratio of pauses to work while a shard is behind.
+	behindPauseFactor = 9
 	// maxFeedBytes bounds a changeFeed.
 	maxFeedBytes = 256 << 20
 	// All followers of a view together cover at most this many times its rows, where a shard counts as at least minFollowedRowCount.
@@ -64,14 +66,21 @@ type Changes struct {
 	positions uint64
 }
 
-// YieldProcessor lets the view apply entries. A long update calls it often.
+// YieldProcessor lets the view apply entries. A long update calls it about once a millisecond.
 func (c *Changes) YieldProcessor(ctx context.Context) {
 	var positions uint64
+	isBehind := false
 	for _, shard := range c.shards {
-		positions += shard.appliedPosition.Load()
+		positions, isBehind = positions+shard.appliedPosition.Load(), isBehind || shard.source.IsBehind()
 	}
-	// An idle shard needs no processor.
-	if positions != c.positions {
+	if isBehind {
+		// The update does not pause altogether, since it removes erased content.
+		workTime := time.Since(c.pacer.resumedAt)
+		if workTime >= maxWorkSlice {
+			c.pacer.excludeWait(func() { wait.Sleep(ctx, min(behindPauseFactor*workTime, behindPollInterval)) })
+		}
+	} else if positions != c.positions {
+		// An idle shard needs no processor.
 		c.pacer.yieldProcessor(ctx)
 	}
 	c.positions = positions

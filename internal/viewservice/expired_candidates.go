@@ -9,12 +9,16 @@ import (
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
 func (h handler) ListExpiredCandidates(ctx context.Context, request *connect.Request[api.ListExpiredCandidatesRequest]) (*connect.Response[api.ListExpiredCandidatesResponse], error) {
-	return serveJoinedQuery(ctx, h, request.Msg.Queries, func(ctx context.Context, minPositions view.Positions) (*api.ListExpiredCandidatesResponse, error) {
-		candidates, err := custody.ListExpiredCandidates(ctx, h.view, minPositions, request.Msg.Party)
+	return serveJoinedQuery(ctx, h, request.Msg.Queries, func(waitContext context.Context, minPositions view.Positions) (*api.ListExpiredCandidatesResponse, error) {
+		if err := transport.ReserveResponse(ctx); err != nil {
+			return nil, err
+		}
+		candidates, err := custody.ListExpiredCandidates(waitContext, h.view, minPositions, request.Msg.Party)
 		if errors.Is(err, custody.ErrIndexIncomplete) {
 			return &api.ListExpiredCandidatesResponse{IsIncomplete: true}, nil
 		} else if err != nil {

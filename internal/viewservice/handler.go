@@ -47,10 +47,31 @@ func NewHandler(logClient *client.Client, v *view.View) http.Handler {
 
 // serveQuery authorizes the caller and calls read with a context that ends after the query's wait.
 func serveQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
+	return serveUnreserved(ctx, h, query, reserveFirst(ctx, read))
+}
+
+// serveUnreserved is serveQuery for a read that calls transport.ReserveResponse itself. A reservation
+// during a long wait, as for an index, would delay the caller's other requests.
+func serveUnreserved[Response any](ctx context.Context, h handler, query *api.ViewQuery, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
 	return serveAtPosition(ctx, h, query, func(context.Context, entry.ShardName) (uint64, error) { return query.GetMinPosition(), nil }, read)
 }
 
-// serveCoveredQuery is serveQuery for an answer that also covers the shard's predecessor. key is that of custody.AssignMinPosition.
+// reserveFirst returns a read that first reserves memory for the response to the request of ctx.
+func reserveFirst[Response any](ctx context.Context, read func(context.Context, entry.ShardName) (*Response, error)) func(context.Context, entry.ShardName) (*Response, error) {
+	return func(waitContext context.Context, shard entry.ShardName) (*Response, error) {
+		if err := transport.ReserveResponse(ctx); err != nil {
+			return nil, err
+		}
+		return read(waitContext, shard)
+	}
+}
+
+// newPageRequest returns a request that reserves memory for the response to the request of ctx.
+func newPageRequest(ctx context.Context, party string, afterKey []byte, limit int) custody.PageRequest {
+	return custody.PageRequest{Party: party, AfterKey: string(afterKey), MaxCount: limit, BeforeListing: func() error { return transport.ReserveResponse(ctx) }}
+}
+
+// serveCoveredQuery is serveUnreserved for an answer that also covers the shard's predecessor. key is that of custody.AssignMinPosition.
 func serveCoveredQuery[Response any](ctx context.Context, h handler, query *api.ViewQuery, key string, read func(context.Context, entry.ShardName) (*Response, error)) (*connect.Response[Response], error) {
 	return serveAtPosition(ctx, h, query, func(ctx context.Context, shard entry.ShardName) (uint64, error) {
 		return h.findPortPosition(ctx, shard, key, query)
@@ -74,7 +95,7 @@ func (h handler) findPortPosition(ctx context.Context, shard entry.ShardName, ke
 	return queries[0].MinPosition, err
 }
 
-// serveAtPosition is serveQuery, which waits for the result of findPosition.
+// serveAtPosition is serveUnreserved, which waits for the result of findPosition.
 func serveAtPosition[Response any](ctx context.Context, h handler, query *api.ViewQuery, findPosition func(context.Context, entry.ShardName) (uint64, error),
 	read func(context.Context, entry.ShardName) (*Response, error),
 ) (*connect.Response[Response], error) {
@@ -108,9 +129,6 @@ func serveAtPosition[Response any](ctx context.Context, h handler, query *api.Vi
 		return nil, err
 	}
 	peer.MarkGranted()
-	if err := transport.ReserveResponse(ctx); err != nil {
-		return nil, err
-	}
 	response, err := read(waitContext, shard)
 	if err == nil {
 		err = h.view.CheckReadPermission(ctx, shard, peer.PublicKey)
@@ -163,7 +181,7 @@ func (h handler) authorizePeer(ctx context.Context, shard entry.ShardName, peer 
 }
 
 func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.GetShipmentRequest]) (*connect.Response[api.GetShipmentResponse], error) {
-	return serveCoveredQuery(ctx, h, request.Msg.Query, request.Msg.Key, func(ctx context.Context, shard entry.ShardName) (*api.GetShipmentResponse, error) {
+	return serveCoveredQuery(ctx, h, request.Msg.Query, request.Msg.Key, reserveFirst(ctx, func(ctx context.Context, shard entry.ShardName) (*api.GetShipmentResponse, error) {
 		var shipment *custody.Shipment
 		response := &api.GetShipmentResponse{}
 		err := h.readCoveredShards(ctx, shard, func() (err error) {
@@ -178,7 +196,7 @@ func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.G
 			}
 		}
 		return response, err
-	})
+	}))
 }
 
 func encodeHolds(holds []custody.Hold) (messages []*api.Hold) {
@@ -195,12 +213,12 @@ func encodeHolds(holds []custody.Hold) (messages []*api.Hold) {
 // replaceInvalidUTF8 replaces the bytes that a protobuf string cannot hold.
 func replaceInvalidUTF8(value string) string { return strings.ToValidUTF8(value, "\uFFFD") }
 
-func (h handler) listKeys(ctx context.Context, shard entry.ShardName, request *api.ListHoldingsRequest, limit int) (holdings custody.Holdings, _ error) {
+func (h handler) listKeys(ctx context.Context, shard entry.ShardName, request *api.ListHoldingsRequest, page custody.PageRequest) (holdings custody.Holdings, _ error) {
 	if request.ListsCandidates {
-		return custody.ListCandidatesAfter(ctx, h.view, shard, request.Party, string(request.Page), request.Query.MinPosition, limit)
+		return custody.ListCandidatesAfter(ctx, h.view, shard, page.Party, page.AfterKey, request.Query.MinPosition, page.MaxCount)
 	}
 	err := h.readCoveredShards(ctx, shard, func() (err error) {
-		holdings, err = custody.ListHoldingsAfter(ctx, h.view, shard, request.Party, string(request.Page), request.Query.MinPosition, limit)
+		holdings, err = custody.ListPage(ctx, h.view, shard, request.Query.MinPosition, page)
 		return err
 	})
 	return holdings, err
@@ -219,8 +237,9 @@ func (h handler) ListHoldings(ctx context.Context, request *connect.Request[api.
 	if err != nil {
 		return nil, err
 	}
+	page := newPageRequest(ctx, request.Msg.Party, request.Msg.Page, limit)
 	read := func(ctx context.Context, shard entry.ShardName) (*api.ListHoldingsResponse, error) {
-		holdings, err := h.listKeys(ctx, shard, request.Msg, limit)
+		holdings, err := h.listKeys(ctx, shard, request.Msg, page)
 		if errors.Is(err, custody.ErrIndexIncomplete) {
 			return &api.ListHoldingsResponse{Position: request.Msg.Query.MinPosition, Truncated: true, NextPage: request.Msg.Page}, nil
 		}

@@ -18,8 +18,9 @@ func (h handler) ListJoinedHoldings(ctx context.Context, request *connect.Reques
 	if err != nil {
 		return nil, err
 	}
+	pageRequest := newPageRequest(ctx, request.Msg.Party, request.Msg.AfterKey, limit)
 	return serveJoinedQuery(ctx, h, request.Msg.Queries, func(ctx context.Context, minPositions view.Positions) (*api.ListJoinedHoldingsResponse, error) {
-		page, err := custody.ListJoinedHoldings(ctx, h.view, minPositions, custody.PageRequest{Party: request.Msg.Party, AfterKey: string(request.Msg.AfterKey), MaxCount: limit})
+		page, err := custody.ListJoinedHoldings(ctx, h.view, minPositions, pageRequest)
 		if errors.Is(err, custody.ErrIndexIncomplete) {
 			return &api.ListJoinedHoldingsResponse{IsIncomplete: true}, nil
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
-// serveJoinedQuery is serveQuery for an answer that covers the distinct shards of queries.
+// serveJoinedQuery is serveUnreserved for an answer that covers the distinct shards of queries.
 func serveJoinedQuery[Response any](ctx context.Context, h handler, queries []*api.ViewQuery, read func(context.Context, view.Positions) (*Response, error)) (*connect.Response[Response], error) {
 	heldShards, minPositions := h.view.ListShards(), view.Positions{}
 	for _, query := range queries {
@@ -27,7 +27,7 @@ func serveJoinedQuery[Response any](ctx context.Context, h handler, queries []*a
 	if len(queries) < 2 || len(minPositions) != len(queries) {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "queries has %d elements for %d shards; expected at least 2, each for another shard", len(queries), len(minPositions))
 	}
-	result, err := serveQuery(ctx, h, queries[0], func(waitContext context.Context, _ entry.ShardName) (*Response, error) {
+	result, err := serveUnreserved(ctx, h, queries[0], func(waitContext context.Context, _ entry.ShardName) (*Response, error) {
 		for shard, minPosition := range minPositions {
 			if err := h.checkCurrent(queries[0], shard, minPosition); err != nil {
 				return nil, err
