@@ -52,7 +52,8 @@ func TestQueriesReflectTheirPositionsWhileEntriesAreApplied(t *testing.T) {
 	var group sync.WaitGroup
 	for number := range 2 {
 		group.Go(func() {
-			for !t.Failed() && queryOnce(fmt.Sprint("item", number)) < firstPosition+entryCount {
+			for position := firstPosition; !t.Failed() && position < firstPosition+entryCount; {
+				position = queryOnce(fmt.Sprint("item", number))
 			}
 		})
 	}
