@@ -12,11 +12,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/fakecluster"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/logtest"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
+	"github.com/ridgeway-exchange/chainlog/internal/wait"
 	"github.com/ridgeway-exchange/chainlog/view"
 )
 
@@ -123,4 +127,36 @@ func TestConditionNeedsNoReplicaUnlessTheLastEventIsErasedOrExpired(t *testing.T
 			t.Errorf("GetCondition(%s) = %d, %v; expected %d", key, position, err, expected)
 		}
 	}
+}
+
+func TestPagesThatWaitForAHistoryDelayNoOtherReadOfTheirCaller(t *testing.T) {
+	const pageCount = 48
+	cluster := fakecluster.Start(t, 3)
+	expireHandOver(cluster)
+	position := cluster.Log.Admin.AppendEvent("scanned", "container", `{}`)
+	source, _ := startJoiningView(t, cluster)
+	query := custody.Query{Shard: "nl/rtm", MinPosition: position}
+	testutil.Must(source.ReadRows(t.Context(), new(query), []string{"other"}, false, false))
+	searchStarted, mayAnswer := wait.NewSignal(), make(chan struct{})
+	cluster.SetBehavior(fakecluster.Behavior{AlterMessage: func(message proto.Message) {
+		if _, isSearch := message.(*api.FindPositionsResponse); isSearch {
+			searchStarted.Notify()
+			<-mayAnswer
+		}
+	}})
+	var group sync.WaitGroup
+	for range pageCount {
+		group.Go(func() {
+			if page, err := source.ListKeys(t.Context(), query, custody.PageRequest{Party: "carrier", MaxCount: 5}); err != nil || len(page.Keys) != 1 {
+				t.Errorf("the page is %+v, %v; expected container", page, err)
+			}
+		})
+	}
+	<-searchStarted
+	// A read that waits for the pages' memory makes their search time out.
+	for range pageCount {
+		testutil.Must(source.ReadRows(t.Context(), new(query), []string{"other"}, false, false))
+	}
+	close(mayAnswer)
+	group.Wait()
 }
