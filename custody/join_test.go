@@ -197,3 +197,19 @@ func TestJoinIndexDropsErasedAndUnneededKeys(t *testing.T) {
 		t.Errorf("the index has %d elements, expected 0", count)
 	}
 }
+
+func TestHandOversWithEqualOrdersGiveOneHolderInAnyOrderOfShards(t *testing.T) {
+	shards := newJoinedShards(t)[1:]
+	for index, source := range shards {
+		source.Log.Admin.AppendEvent("loaded", "box", formatHolder(modelParties[index], "2020-01-01T00:00:00Z"))
+	}
+	v := shards.openView()
+	defer func() { _ = v.Close() }()
+	for range 2 {
+		holder := testutil.Must(shards.newReader(viewSource{v}).GetShipment(t.Context(), "box")).Holder
+		if page := testutil.Must(ListJoinedHoldings(t.Context(), v, shards.publishEntries(), PageRequest{Party: holder, MaxCount: 1})); len(page.Keys) != 1 {
+			t.Errorf("get names %s with %s first, whose holdings are %v", holder, shards[0].Log.Name, page.Keys)
+		}
+		slices.Reverse(shards)
+	}
+}

@@ -68,7 +68,8 @@ func (m *Merger) LoadKeys(keys []string, read func(keys []string) ([]StoredRows,
 			break
 		}
 		results, err := read(keys)
-		for _, result := range results {
+		// Facts of two shards can have equal orders. The shards' names then decide, not the query's order of them.
+		for _, result := range slices.SortedStableFunc(slices.Values(results), func(a, b StoredRows) int { return cmp.Compare(a.Shard, b.Shard) }) {
 			err = cmp.Or(err, m.AddRows(result))
 		}
 		if err != nil {
