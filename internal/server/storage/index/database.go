@@ -44,9 +44,10 @@ type Database struct {
 	logger     *slog.Logger
 	blocks     *blockCache
 
-	indexes sync.Map // the set of open *Index
-	damaged atomic.Bool
-	failure atomic.Pointer[error]
+	indexes     sync.Map // the set of open *Index
+	damaged     atomic.Bool
+	filterBytes atomic.Int64 // the size of all runFilters
+	failure     atomic.Pointer[error]
 
 	mutex      sync.RWMutex // held for writing to replace or close pebble
 	pebble     *pebble.DB

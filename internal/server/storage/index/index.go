@@ -53,6 +53,9 @@ type Index struct {
 	storedTreeSize uint64
 	flushing       bool
 	mergingTiers   map[uint8]bool
+
+	filters           runFilters
+	isBuildingFilters bool
 }
 
 type manifestHeader struct {
@@ -274,6 +277,7 @@ func (x *Index) Close() error {
 	x.database.indexes.Delete(x)
 	return x.database.runUntilDiskFull(func() error {
 		x.background.Wait()
+		x.updateFilters(func(filters runFilters) { clear(filters) })
 		return nil
 	})
 }

@@ -25,6 +25,7 @@ type snapshot struct {
 	storedRunCount int
 	storedPosition uint64
 	postings       postingChunks
+	filters        runFilters
 	iterator       *pebble.Iterator
 }
 
@@ -33,7 +34,7 @@ func (x *Index) readSnapshot(table Table, to uint64, read func(*snapshot) error)
 	return x.database.use(func() error {
 		x.mutex.Lock()
 		view := snapshot{
-			index: x, readBlock: x.waitForBlock, table: table, postings: slices.Clone(x.postings[table]),
+			index: x, readBlock: x.waitForBlock, table: table, postings: slices.Clone(x.postings[table]), filters: x.filters,
 			runs: slices.Concat(x.storedRuns, x.runs), storedRunCount: len(x.storedRuns), storedPosition: getLastPosition(x.storedRuns),
 		}
 		err := ErrIncomplete
@@ -140,6 +141,7 @@ const UnknownPosition = math.MaxUint64
 
 // PollLast is FindLast that sends no request to the object store. A term that needs one gets UnknownPosition.
 func (x *Index) PollLast(table Table, terms []Term, from, to uint64) ([]uint64, error) {
+	x.startFilterBuild()
 	return x.findLastWithReader(x.readCachedBlock, table, terms, from, to)
 }
 
@@ -185,9 +187,9 @@ func (s *snapshot) findLastInRuns(iterator *pebble.Iterator, terms []Term, from,
 		if !s.overlaps(source, from, to) {
 			continue
 		}
-		reader := s.newCursor(iterator, source)
+		reader, filter := s.newCursor(iterator, source), s.filters[source]
 		for i, term := range terms {
-			if positions[i] != 0 {
+			if positions[i] != 0 || s.table == TableKey && !filter.mayHaveTerm(term) {
 				continue
 			}
 			if mayHaveTerm, err := reader.mayHaveTerm(term); err != nil {
