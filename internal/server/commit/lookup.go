@@ -18,6 +18,9 @@ const UnknownPosition = storage.UnknownPosition
 // MaxLookupKeys bounds one batch of lookups, whose keys may have to fit a request to another node.
 const MaxLookupKeys = 2048
 
+// minBacklogLookups conditions that have waited for a confirmation wait for no further round.
+const minBacklogLookups = 16
+
 // lookupStage finds the last positions of each conditional entry's key before the entry is queued, so that no replica
 // has to search the whole history when it applies the entry. It holds the entry, and its writer's later ones, until then.
 // One goroutine looks up all arrivals as a batch, without the object store. Each key that needs the store gets its own goroutine.
@@ -121,7 +124,12 @@ func (s *lookupStage) runBatches() {
 				incomplete = append(incomplete, pending)
 			}
 		}
-		if s.endLookups(ended); len(incomplete) > 0 {
+		// These have missed their round, and are enough for a batch of their own.
+		isBacklog := len(ended) >= minBacklogLookups && ended[0].condition.isSum
+		if s.endLookups(ended); isBacklog {
+			s.queue.requestSubmission(true)
+		}
+		if len(incomplete) > 0 {
 			s.checkSigners(incomplete)
 		}
 		for _, pending := range incomplete {
