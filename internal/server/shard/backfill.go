@@ -22,6 +22,9 @@ func (s *Runner) updateBackfillStatus() {
 	state := s.applier.GetVerifier()
 	recorded := state.GetRevocations()
 	s.lacksBackfill.Store(state.GetPosition() != 0 && (recorded.HasUntrackedRotations() || !recorded.HasFinalBackfill()))
+	if s.lacksBackfill.Load() {
+		s.backfillNeeds.Notify()
+	}
 }
 
 func (s *Runner) isBackfillPending() bool {
@@ -51,7 +54,12 @@ func (s *Runner) isBackfillDue() bool {
 // runBackfill appends the backfill entries that the shard lacks whenever this replica leads.
 func (s *Runner) runBackfill(ctx context.Context) {
 	for backoff := (retry.Backoff{MaxDelay: maxBackfillRetryDelay}); ctx.Err() == nil; {
-		if !s.isBackfillDue() || !s.status.Load().IsLeader {
+		if isDue := s.isBackfillDue(); !s.lacksBackfill.Load() {
+			select {
+			case <-s.backfillNeeds:
+			case <-ctx.Done():
+			}
+		} else if !isDue || !s.status.Load().IsLeader {
 			wait.Sleep(ctx, backfillPollInterval)
 		} else if err := s.appendBackfill(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("the backfill of keys failed, and will be repeated", "error", err)

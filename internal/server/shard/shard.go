@@ -156,6 +156,8 @@ type Runner struct {
 	isPending atomic.Bool
 	// lacksBackfill is true while the applied state lacks former keys or its final backfill.
 	lacksBackfill atomic.Bool
+	// backfillNeeds is notified whenever lacksBackfill is set.
+	backfillNeeds wait.Signal
 	// hasHoldRule is that of the applied state.
 	hasHoldRule atomic.Bool
 	// legalHolds is that of the applied state, or nil if it has none.
@@ -216,7 +218,7 @@ func Open(env *Environment, definition registry.ShardDefinition, placement repli
 		peerDirectory: peerDirectory{env, definition.Name}, id: definition.ID, group: ComputeGroup(definition.ID),
 		logger:         env.Logger.With("shard", definition.Name),
 		checkpointSlot: semaphore.NewWeighted(1), readerStateBudget: newReaderBudget(),
-		lacksHistory: wait.NewSignal(), inherits: definition.Inherits,
+		lacksHistory: wait.NewSignal(), backfillNeeds: wait.NewSignal(), inherits: definition.Inherits,
 		authorityChanges: wait.NewSignal(), revocations: revocations.NewTracker(env.Revocations),
 	}
 	s.syncs, s.problems.logger = s.newSyncScheduler(), s.logger
