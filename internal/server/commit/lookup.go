@@ -21,9 +21,12 @@ const MaxLookupKeys = 2048
 // minBacklogLookups conditions that have waited for a confirmation wait for no further round.
 const minBacklogLookups = 16
 
+// maxBatchWait is how long a batch waits for the confirmation of the preceding one. On a slow network they overlap.
+const maxBatchWait = 2 * time.Millisecond
+
 // lookupStage finds the last positions of each conditional entry's key before the entry is queued, so that no replica
 // has to search the whole history when it applies the entry. It holds the entry, and its writer's later ones, until then.
-// One goroutine looks up all arrivals as a batch, without the object store. Each key that needs the store gets its own goroutine.
+// All arrivals are looked up as a batch, without the object store. Each key that needs the store gets its own goroutine.
 //
 // Invariants:
 //  1. A writer's entries reach the queue in their order. Held entries are in no window, so they delay no other writer.
@@ -109,32 +112,48 @@ func (s *lookupStage) takeBatch() (batch []*attempt) {
 
 func (s *lookupStage) runBatches() {
 	for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
-		var appends []*attempt
-		for _, pending := range batch {
-			if s.deriveKeys(pending) && pending.hasAppendCondition() {
-				appends = append(appends, pending)
-			}
+		if !slices.ContainsFunc(batch, func(pending *attempt) bool { return pending.condition.isSum }) {
+			s.lookUpBatch(batch)
+			continue
 		}
-		s.lookUpAppends(appends, false)
-		var ended, incomplete []*attempt
-		for _, pending := range batch {
-			if pending.condition.lookupErr != nil || pending.condition.isComplete() {
-				ended = append(ended, pending)
-			} else {
-				incomplete = append(incomplete, pending)
-			}
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			s.lookUpBatch(batch)
+		}()
+		select {
+		case <-done:
+		case <-time.After(maxBatchWait):
 		}
-		// These have missed their round, and are enough for a batch of their own.
-		isBacklog := len(ended) >= minBacklogLookups && ended[0].condition.isSum
-		if s.endLookups(ended); isBacklog {
-			s.queue.requestSubmission(true)
+	}
+}
+
+// lookUpBatch ends the lookups that need no object store, and starts the others.
+func (s *lookupStage) lookUpBatch(batch []*attempt) {
+	var appends, ended, incomplete []*attempt
+	for _, pending := range batch {
+		if s.deriveKeys(pending) && pending.hasAppendCondition() {
+			appends = append(appends, pending)
 		}
-		if len(incomplete) > 0 {
-			s.checkSigners(incomplete)
+	}
+	s.lookUpAppends(appends, false)
+	for _, pending := range batch {
+		if pending.condition.lookupErr != nil || pending.condition.isComplete() {
+			ended = append(ended, pending)
+		} else {
+			incomplete = append(incomplete, pending)
 		}
-		for _, pending := range incomplete {
-			go s.completeLookup(pending)
-		}
+	}
+	// These have missed their round, and are enough for a batch of their own.
+	isBacklog := len(ended) >= minBacklogLookups && ended[0].condition.isSum
+	if s.endLookups(ended); isBacklog {
+		s.queue.requestSubmission(true)
+	}
+	if len(incomplete) > 0 {
+		s.checkSigners(incomplete)
+	}
+	for _, pending := range incomplete {
+		go s.completeLookup(pending)
 	}
 }
 

@@ -237,3 +237,17 @@ func checkLookup(t *testing.T, condition *requestCondition, sent modelKey) {
 		t.Errorf("the proposed condition is %d for the sum %d and position %d of the predecessor", condition.LastPosition, condition.requestedPosition, condition.countryPosition)
 	}
 }
+
+func TestSumWaitsForOnlyItsOwnConfirmation(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		const confirmationDelay = 100 * time.Millisecond
+		shard := startLookupShard(t, confirmationDelay, 0)
+		for stream := range uint8(3) {
+			shard.startConditionalAppend(t, buildConditionalEntry(stream, 1, "box", new(uint64)))
+			time.Sleep(maxBatchWait)
+		}
+		if time.Sleep(confirmationDelay); len(shard.saveSubmitted()) != 3 {
+			t.Errorf("expected all three entries after one confirmationDelay")
+		}
+	})
+}

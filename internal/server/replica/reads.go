@@ -14,9 +14,12 @@ const (
 	readTimeout       = 3 * time.Second
 	readRetryInterval = 200 * time.Millisecond
 	maxPendingReads   = 1 << 16
+	// A new read waits for an unanswered request only if that is younger than readPipelineInterval, or one of maxPipelinedRequests.
+	readPipelineInterval = 2 * time.Millisecond
+	maxPipelinedRequests = 16
 )
 
-// readQueue batches reads into one ReadIndex request at a time.
+// readQueue batches reads into ReadIndex requests, which overlap on a slow network.
 type readQueue struct {
 	*localState
 	// pending is in arrival order, so the reads that have an index form a prefix.
@@ -25,6 +28,9 @@ type readQueue struct {
 	context uint64
 	// retryAt is when the next request may be sent.
 	retryAt time.Duration
+	// sentAt is the time of the latest request, and unansweredCount the number of requests since the latest answered one.
+	sentAt          time.Duration
+	unansweredCount uint64
 }
 
 type pendingRead struct {
@@ -56,12 +62,21 @@ func (q *readQueue) isServingReads() bool {
 	return q.hasCommittedInTerm() && q.config.Placement.hasEnoughVoters(q.membership) && q.getPendingEpoch() == nil
 }
 
+// isRequestDue reports whether the latest read needs a request now.
+func (q *readQueue) isRequestDue() bool {
+	if len(q.pending) == 0 {
+		return false
+	}
+	latest, now := &q.pending[len(q.pending)-1], q.now.Monotonic
+	mayOverlap := latest.minContext > q.context && now >= q.sentAt+readPipelineInterval && q.unansweredCount < maxPipelinedRequests
+	return latest.index == 0 && (now >= q.retryAt || mayOverlap)
+}
+
 func (r *Replica) advanceReads() {
 	q := &r.reads
-	if len(q.pending) > 0 && q.pending[len(q.pending)-1].index == 0 && r.now.Monotonic >= q.retryAt &&
-		r.leader != raft.None && (!r.isLeader() || r.reads.isServingReads()) {
+	if q.isRequestDue() && r.leader != raft.None && (!r.isLeader() || r.reads.isServingReads()) {
 		q.context++
-		q.retryAt = r.now.Monotonic + readRetryInterval
+		q.sentAt, q.retryAt, q.unansweredCount = r.now.Monotonic, r.now.Monotonic+readRetryInterval, q.unansweredCount+1
 		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.context))
 		r.drainReady()
 	}
@@ -85,7 +100,7 @@ func (q *readQueue) receiveReadState(state raft.ReadState) {
 			read.index = state.Index
 		}
 	}
-	if context == q.context {
+	if q.unansweredCount = min(q.unansweredCount, q.context-context); context == q.context {
 		q.retryAt = q.now.Monotonic
 	}
 }
