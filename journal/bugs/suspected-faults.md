@@ -4,7 +4,7 @@ Models found these by reading the code, unless a row says otherwise. None has be
 
 | Area | Suspicion |
 |---|---|
-| Conditions | Seen once, on overloaded cores with the seed 50731: in `TestPromisesHoldWithFiveReplicasAndGateways`, a conditional writer saved nothing for two minutes. A backlog probably made each condition stale. Two later runs passed, which explains nothing. |
+| Conditions | Seen in two runs, on overloaded cores with the seed 50731: in `TestPromisesHoldWithFiveReplicasAndGateways`, a conditional writer saved nothing for two minutes. A backlog probably made each condition stale. The second run had [conditions from local state](../decisions/conditions-from-local-state.md#a-wrong-guess). |
 | Conditions | Seen twice, with the race detector on three overloaded cores: `TestLevel1CountryWithFlattenedCopiesMigratesUnderLoad` timed out behind a backlog of a port's conditions. |
 | Slow replicas | Seen once: a follower that was stopped for 85% of the time was left out, but `status` had no `slow_replica`. |
 | Catch-up | In one run on separate machines, a [former leader caught up slowly](former-leader-caught-up-slowly.md). |

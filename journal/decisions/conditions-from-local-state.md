@@ -27,6 +27,11 @@ The price is a second signature check for an entry that needs the object store, 
 
 **What is worse.** While the country's shard has no majority, a port's condition now delays the later entries of its Writer, and can end as `unknown`. Before, it blocked only its caller.
 
+## Confirmations on a slow network
+
+On separate machines with a round trip of 10 ms, a condition took about 70 ms more than a plain append. By my count a batch waited for its predecessor, then for another
+port's `ReadIndex`, and then for its own: three confirmations of two round trips each. Both queues now overlap after 2 ms, and a batch of 16 waits for no further round.
+
 ## Lookups
 
 - A miss scanned up to 262,144 postings in memory. Each full chunk now has a Bloom filter.
@@ -52,4 +57,23 @@ On a quiet machine with 32 vCPUs. Median and range of three runs.
 | Recent keys | 133 (104 to 143) | 175 (175 to 179) | 165 (161 to 174) |
 | New keys | 129 (126 to 132) | 176 (170 to 184) | 164 (155 to 169) |
 
-MEASUREMENTS
+| 400 callers and three nodes of one core, at 77721b62; thousands/s | Without a condition | With one |
+|---|---|---|
+| Unsplit port | 24.7 (18.1 to 28.0) | 20.5 (13.8 to 20.6) |
+| Split port | 32.6 (24.9 to 33.5) | 14.6 (13.7 to 15.1) |
+
+Those callers wait for each receipt, so the confirmation's latency sets their rate. In one run on evicted keys, one Writer got 2,334 conditions a second.
+But 5,000 a second from 100 Writers still overloaded those nodes, with a p50 of 4.4 s. That preceded the filters of local runs.
+
+`bench --rate 40000 --writers 3200 --keys 360000 --views 8 --view-machines 4 --warmup 2s --duration 10s`, with profiles and without AVX-512. No run had an error or a violation.
+
+| Workload | Nodes' cores | Ack p99, ms | Visible p99 | Read p99 |
+|---|---|---|---|---|
+| Default, at the parent of 30e9868e | 6.0 (5.8 to 6.8) | 15 (15 to 32) | 25 (23 to 71) | 23 (21 to 55) |
+| Production, at 30e9868e, before the change of reads | 8.9 (8.8 to 9.1) | 32 (18 to 40) | 56 (30 to 81) | 90 (56 to 140) |
+
+## A wrong guess
+
+I expected this to end two failures of tests on overloaded cores. With the seed 50731 and both campaigns on three such cores, a writer still saved nothing for two minutes.
+Its shard is unsplit and has no object store. `status` showed one grant admitted at 24 events a second, and the conditional writers offer 150, so the window of admission is the likely cause.
+The migration's test passed once beside them, in 200 s. Its writers and nodes are those of 8709d7a4, which this change cannot help.
