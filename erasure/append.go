@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
@@ -16,6 +17,17 @@ type Result struct {
 	client.Result
 	// Matches are those of the tombstone's targets.
 	Matches []Match
+}
+
+// nameHeldKey adds the key to a refusal by a legal hold, which names only its hash.
+func (r *Result) nameHeldKey() {
+	if entry.GetCode(r.Err) != entry.CodeLegalHold {
+		return
+	}
+	message := entry.AsError(r.Err).Message
+	if index := slices.IndexFunc(r.Matches, func(match Match) bool { return strings.Contains(message, match.target.KeyHash.String()) }); index >= 0 {
+		r.Err = entry.Errorf(entry.CodeLegalHold, "%.80q is held, so no key of this tombstone was erased: %s", r.Matches[index].Key, message)
+	}
 }
 
 // Append appends the links and then the tombstones of plans, and returns the results of each plan's tombstones. Each has its
@@ -98,6 +110,7 @@ func (p *ShardPlan) appendEntries(ctx context.Context, c *client.Client) (result
 	for index, matches := range slices.Collect(slices.Chunk(p.Matches, entry.MaxTargets)) {
 		if index < len(results) {
 			results[index].Matches = matches
+			results[index].nameHeldKey()
 		}
 	}
 	if !p.hasLevel5 || p.Position == 0 || len(savedPositions) == 0 {

@@ -74,6 +74,7 @@ func TestLegalHoldCoversContentsContainersAndNewPorts(t *testing.T) {
 	for shard, key := range map[string]string{"nl": "urn:epc:id:sscc:9521234.1000000001", "nl/rtm": "urn:x:item", "nl/ams": "urn:x:item"} {
 		requireFailure(t, c.runAs("eraser", "", "erase", shard, "--key", key), 3, `"legal_hold"`, `case \"7\" covers the key`)
 	}
+	requireFailure(t, c.runAs("eraser", "", "erase", "nl/rtm", "--key", "urn:x:neighbor", "--key", "urn:x:item"), 3, `\"urn:x:item\" is held`)
 	c.mustRunAs("eraser", "erase", "nl/ams", "--position", fmt.Sprint(position))
 	c.mustRunAs("eraser", "erase", "nl/rtm", "--key", "urn:x:neighbor")
 	if listed := harness.DecodeLine[legalHoldLine](t, c.MustRun("", "legal-hold", "list", "nl", "--case", "7")); !slices.Equal(listed.Keys, expected) || len(listed.UnconfirmedShards) != 0 {
