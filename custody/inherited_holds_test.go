@@ -84,6 +84,8 @@ func TestOnlyAReleaseLiftsAnInheritedHold(t *testing.T) {
 			for trip := range MaxFactCount + 1 {
 				c.appendEPCISAt(3+trip, formatPacking("ADD", fmt.Sprint("urn:other", trip), "urn:box"))
 			}
+			// The holder then needs no history.
+			c.Append("urn:box", "loaded", `{"holder":"carrier"}`)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,6 +104,19 @@ func TestOnlyAReleaseLiftsAnInheritedHold(t *testing.T) {
 			c.requireHold("urn:item", false)
 		})
 	}
+}
+
+func TestItemInheritsAHoldWhileItsBoxsRepackingIsLooselyWithdrawn(t *testing.T) {
+	c, variants := newTester(t), formatAmbiguousEvents(formatPacking("ADD", "urn:other", "urn:box"))
+	c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", "urn:box"))
+	c.appendEPCISAt(2, variants[0])
+	c.appendEPCISAt(2, variants[1]+errorDeclaration)
+	c.appendEPCISAt(3, formatPacking("ADD", "urn:box", "urn:item"))
+	c.Append("urn:tote", "customs_hold", `{}`)
+	// The declaration now has its exact match, so the repacking counts again.
+	c.appendEPCISAt(2, variants[1])
+	c.requireContainer("urn:box", "urn:other")
+	c.requireHold("urn:item", true)
 }
 
 // BenchmarkGetOfAReusedCrate packs a crate into a new container for each trip. The first container keeps a hold from after its trip.

@@ -115,6 +115,21 @@ func TestErasedLinkOrTombstoneWithoutLinksKeepsNothing(t *testing.T) {
 	l.requireCustody("urn:item", ",,0")
 }
 
+func TestReplacedLinkDoesNotOutliveTheErasureOfItsKey(t *testing.T) {
+	l := newLinkTester(t)
+	position := l.appendEPCIS(1, formatHandOver("urn:item", "urn:person"))
+	l.eraseWithLinks("urn:item", position)
+	l.eraseWithLinks("urn:item", 0)
+	l.requireCustody("urn:item", "urn:person,,0")
+	l.writer.EraseThrough("urn:item", position, false)
+	l.requireCustody("urn:item", ",,0")
+	// This read takes the whole history, which has the first link's tombstone.
+	l.Log.AdvanceClock(2 * EndedRetention)
+	l.Log.AppendCheckpoint()
+	l.writer.AppendEvent("scanned", "urn:item", `{}`)
+	l.requireCustody("urn:item", ",,0")
+}
+
 func TestEventAfterAnErasureMatchesItsLink(t *testing.T) {
 	const randomID = `,"eventID":"urn:uuid:6f1c2a9e-3b7d-4c55-9a10-0e5d8b7f4a21"`
 	handOver, unpacking := formatHandOver(lot, "buyer"), formatQuantityPacking("DELETE", "urn:tote", `,"quantity":5`)
