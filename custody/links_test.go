@@ -145,10 +145,22 @@ func TestEventAfterAnErasureMatchesItsLink(t *testing.T) {
 			l.appendEPCIS(1, formatHandOver(lot, "seller"))
 			l.appendEPCIS(1, formatQuantityPacking("ADD", "urn:tote", `,"quantity":10`))
 			l.eraseWithLinks(key, l.appendEPCIS(2, test.erased))
-			l.appendEPCIS(2, test.later)
+			position := l.appendEPCIS(2, test.later)
 			l.writer.AppendEvent("customs_hold", "urn:tote", `{}`)
 			l.requireCustody(key, test.expected)
+			l.eraseWithLinks(key, position)
+			l.requireCustody(key, test.expected)
 		})
+	}
+}
+
+func TestErasedDeclarationOfAnotherEventLeavesALaterLinkCertain(t *testing.T) {
+	l := newLinkTester(t)
+	handOver := l.appendEPCIS(1, formatHandOver("urn:item", "buyer"))
+	declaration := l.appendEPCIS(1, formatHandOver("urn:item", "other")+`,"eventID":"urn:uuid:6f1c2a9e-3b7d-4c55-9a10-0e5d8b7f4a21"`+errorDeclaration)
+	for _, position := range []uint64{declaration, handOver} {
+		l.eraseWithLinks("urn:item", position)
+		l.requireCustody("urn:item", "buyer,,0")
 	}
 }
 

@@ -24,6 +24,8 @@ A link is an event of type `chainlog.link` under its original's key. It is no en
 
 The first six came from working through schedules while writing the model, and not from its runs.
 One test then failed for a reason that reading had missed: a rebuild that started from a tombstone with links kept its first pass when it found an earlier one without. A holder that had been erased as personal data returned.
+The model's 845th case under a new seed refuted the first form of `compared_through`: the planner ignored declarations that were erased already, so a second erasure made a holder unknown.
+That form also let either link vouch for a pair, so erasing a late declaration made its match certain again. Now the planner reads earlier links, and each label must cover the other event.
 
 ## Counterexamples that the first design already had
 
@@ -43,6 +45,8 @@ One test then failed for a reason that reading had missed: a rebuild that starte
   Views that tail, replay and start from a snapshot must agree with it, and have one digest.
 - `TestErasureWithLinksChangesNoAnswerAboutRespelledEvents` compares two logs, with respellings and ambiguous declarations that the model lacks.
 - `TestLinkDependsOnNoErasedMember`: two events that differ only in an erased member have equal links.
+
+Of ten deliberate faults in this rule and the [rule on holds](inherited-holds.md), the models' usual 100 cases found seven. The other three have their own tests.
 
 ## Left open
 

@@ -43,12 +43,12 @@ func (m labeledMatches) isUncertain(f fact) bool {
 		isPossibleMatch := bytes.Equal(f.GetValue(), other.GetValue())
 		if other.GetKind() == Withdrawal {
 			// A declaration that follows the link can have matched a repeat of the link's origin.
-			isUnresolved := !m.groups[candidate.Loose].isDelivered[candidate.Exact] || event.hasLabel && !event.wasComparedWith(other)
+			isUnresolved := !m.groups[candidate.Loose].isDelivered[candidate.Exact] || event.predatesEvent(other)
 			isPossibleMatch = (isPossibleMatch || f.GetKind() == HandOver) && isUnresolved
 		} else {
 			isPossibleMatch = isPossibleMatch && f.GetKind() == other.GetKind() && f.getQuantity() == other.getQuantity() && other.GetOrder().isBefore(f.GetOrder())
 		}
-		isCompared := event.wasComparedWith(other) || candidate.wasComparedWith(f)
+		isCompared := !event.predatesEvent(other) && !candidate.predatesEvent(f)
 		if isPossibleMatch && (!isCompared || m.state.getFactShard(f.GetOrder()) != m.state.getFactShard(other.GetOrder())) {
 			return true
 		}
@@ -56,7 +56,7 @@ func (m labeledMatches) isUncertain(f fact) bool {
 	return false
 }
 
-// wasComparedWith reports whether the identity has a label, and its planner knew the event of f if that is in the same shard.
-func (i *identity) wasComparedWith(f fact) bool {
-	return i.hasLabel && f.GetOrder().logTime <= i.comparedThrough
+// predatesEvent reports whether the identity has a label that was made before the event of f was delivered.
+func (i *identity) predatesEvent(f fact) bool {
+	return i.hasLabel && i.comparedThrough < f.GetOrder().logTime
 }

@@ -29,7 +29,7 @@ type LinkPlanner struct {
 	// labels maps each digest that no link can carry to its label, and labeledEvents each label to the events whose links have it.
 	labels        map[epcis.Digest]string
 	labeledEvents map[string][]entry.EventAddress
-	// lastLogTimes maps an event time to the log time of the last of links that has it.
+	// lastLogTimes maps an event time to the log time of the last event with that time and a claim, which may be erased with its link.
 	lastLogTimes map[int64]int64
 	// isStored has the link events whose originals are not erased yet.
 	isStored map[storedLink]bool
@@ -52,12 +52,17 @@ func (p *LinkPlanner) AddEvent(event *Event) {
 	address := entry.EventAddress{Position: event.Position, Index: event.Index}
 	if event.IsErased {
 		return
-	} else if event.Type == entry.LinkType {
+	}
+	parsed := parseStatement(event)
+	if parsed.claimCount != 0 {
+		p.lastLogTimes[parsed.statedTime] = max(p.lastLogTimes[parsed.statedTime], parsed.order.logTime)
+	}
+	if event.Type == entry.LinkType {
 		p.addLinkEvent(address, event)
 		return
 	}
-	if parsed := parseStatement(event); parsed.claimCount != 0 && parsed.claims[0].kind != aliasSpelling {
-		p.links[address], p.lastLogTimes[parsed.statedTime] = p.buildLink(address, event, &parsed), parsed.order.logTime
+	if parsed.claimCount != 0 && parsed.claims[0].kind != aliasSpelling {
+		p.links[address] = p.buildLink(address, event, &parsed)
 	}
 }
 
