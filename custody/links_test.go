@@ -164,6 +164,20 @@ func TestErasedDeclarationOfAnotherEventLeavesALaterLinkCertain(t *testing.T) {
 	}
 }
 
+func TestOfTwoLinksOfOneEventTheLaterPlannedCounts(t *testing.T) {
+	l := newLinkTester(t)
+	position := l.appendEPCIS(1, formatHandOver("urn:item", "buyer"))
+	plans := []*linkPlan{l.readPlan("urn:item")}
+	l.appendEPCIS(1, formatHandOver("urn:item", "other")+errorDeclaration)
+	plans = slices.Insert(plans, 0, l.readPlan("urn:item"))
+	for _, plan := range plans {
+		plan.selectThrough(position)
+		plan.appendLinks(l.writer)
+	}
+	plans[0].appendTombstone()
+	l.requireCustody("urn:item", "buyer,,0")
+}
+
 func TestLinkRevivesNoExpiredRowAndEndsNoDeparture(t *testing.T) {
 	l := newLinkTester(t)
 	advanceClock := func(duration time.Duration) {

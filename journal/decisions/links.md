@@ -26,6 +26,7 @@ The first six came from working through schedules while writing the model, and n
 One test then failed for a reason that reading had missed: a rebuild that started from a tombstone with links kept its first pass when it found an earlier one without. A holder that had been erased as personal data returned.
 The model's 845th case under a new seed refuted the first form of `compared_through`: the planner ignored declarations that were erased already, so a second erasure made a holder unknown.
 That form also let either link vouch for a pair, so erasing a late declaration made its match certain again. Now the planner reads earlier links, and each label must cover the other event.
+The 3,712th case then had two links of one event with different values, and the merge kept the lower. It now keeps the higher.
 
 ## Counterexamples that the first design already had
 

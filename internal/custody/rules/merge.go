@@ -260,7 +260,13 @@ type eventFact struct {
 // repetition becomes a repeatedLink, and the exact match of a declaration a withdrawnEvent.
 func mergeFacts(a, b FactList) (merged FactList) {
 	all := appendAmbiguousRepeats(slices.Collect(slices.Concat(a, b).VisitFacts))
-	slices.SortStableFunc(all, func(x, y fact) int { return compareOrders(y.GetOrder(), x.GetOrder()) })
+	slices.SortStableFunc(all, func(x, y fact) int {
+		if result := compareOrders(y.GetOrder(), x.GetOrder()); result != 0 {
+			return result
+		}
+		// Of two links of one event, the one whose planner has read more is kept.
+		return cmp.Compare(x.getIdentity().comparedThrough, y.getIdentity().comparedThrough)
+	})
 	firstIndexes := map[eventFact]int{}
 	for index, f := range all {
 		firstIndexes[eventFact{f.getDigest(), f.GetKind()}] = index
