@@ -47,6 +47,16 @@ Any former parent may have an old hold, and only its row tells.
 So the crate's own `get` takes about 20 µs for each trip, and a history read for each former container that has expired. A lot likewise reads the containers that no longer have any of it.
 `get` of an expired key now reads its history, too. A view that listed its shard's open holds could bound all three by the oldest opening; that is not built.
 
+Whole `get` commands on a `dev` cluster with three shared cores, in ms, as the first and the median of the next five. Only the first container has a hold, which 8709d7a4 does not show.
+
+| Former containers | Crate, 8709d7a4 | Crate, now | Lot, 8709d7a4 | Lot, now |
+|---|---|---|---|---|
+| 1 | 77, 76 | 84, 79 | 87, 89 | 50, 64 |
+| 200 | 76, 102 | 114, 97 | 126, 83 | 108, 96 |
+| 2,000 | 90, 95 | 351, 133 | 246, 113 | 265, 137 |
+
+No run had expired containers.
+
 ## Checks
 
 `TestInheritedHoldsMatchModel` compares views that tail, replay or start from a snapshot, with limits of 1, 2 and 32 facts, expiry, erasures and two merged shards, against a model that rebuilds every prefix.
