@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -200,16 +199,6 @@ func (l FactList) omitKind(kind factKind) (remaining FactList) {
 func (l FactList) HasParent() bool {
 	for f := range l.VisitFacts {
 		if f.unwrapWithdrawn().GetKind().isPacking() {
-			return true
-		}
-	}
-	return false
-}
-
-// HasLinkTo reports whether a fact starts a link to parent.
-func (l FactList) HasLinkTo(parent []byte) bool {
-	for f := range l.VisitFacts {
-		if f.StartsLink() && bytes.Equal(f.GetValue(), parent) {
 			return true
 		}
 	}
