@@ -82,7 +82,9 @@ func TestLinksChangeNoRowWithoutReduceLinks(t *testing.T) {
 
 // The views differ in when they get histories, and in whether they ever saw the erased bodies.
 func TestViewsAgreeAfterBoundedTargetsAndLinks(t *testing.T) {
-	for seed := range uint64(40) {
+	// With seed 848, a bounded target removes a restarted row that then gets an event.
+	for offset := range uint64(40) {
+		seed := 830 + offset
 		testutil.RunBubble(t, func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))
 			f.definition = newLinkDefinition()

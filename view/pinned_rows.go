@@ -56,7 +56,8 @@ func (t *table) getContinuedRow(keyHash entry.KeyHash, row *snapshot.Row) (found
 
 // restartExpiredRow starts a new r.row at record if, without the erased events, a checkpoint before record removes the current one.
 func (r *rowRebuild) restartExpiredRow(ctx context.Context, record *client.Record) error {
-	if r.table.definition.IsPinned == nil || !r.isExpired(record.Timestamp) {
+	// A row without a FirstPosition was removed by a bounded target, and reduceEvents starts the next.
+	if r.table.definition.IsPinned == nil || r.row.FirstPosition == 0 || !r.isExpired(record.Timestamp) {
 		return nil
 	}
 	timestamp, err := getLastCheckpointTime(ctx, r.table.source, r.row.FirstPosition, record.Position)
