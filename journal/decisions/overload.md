@@ -79,3 +79,22 @@ Snapshot uploads also keep to the byte rate that already held for the disk's bac
 | Reserving start times at arrival | Callers that time out would use up the share. |
 | The byte floor for reads | An upload counts as congestion, and many views that lag behind it need a multiple of the log's rate. |
 | Pacing snapshot uploads at all times | Starting views wait for those uploads. |
+
+## Elections under load
+
+A leader whose core was saturated by its own writers and readers was left out, and handed its load to the next node. 50 ms of a saturated node's delay were free, and an overload's run queue is longer.
+200 ms now are. The case `overloaded` of `TestVerdictsFollowTheMachines` had a verdict within 0.8 s in every seed before. A node that shares its cores with other processes cannot tell its own load, and is still left out.
+
+On separate machines, a node that lost a third of its CPU was left out every 7 to 14 s, and its shards' leaders moved each time. A relapse now multiplies the hold time by 4, not 2, so the third already lasts 32 s.
+A fixed 30 s before it asks to lead again was built and dropped: it left the writers' moves, and delayed the return after a single verdict.
+
+With 60 seeds, `TestVerdictsFollowTheMachines` still fails 5 of 1,200 runs. One verdict came 57 ms after the test's limit. The others left out a node that was slow, beside another as slow, which costs one handover. Nothing was changed for these.
+
+`TestElectionTakesFewSyncsOfASlowVoter` exceeds its limit in 8 of 300 further seeds, at up to 20 s with one voter whose syncs take 2 s. Both nodes start further terms while a sync is pending. None of these was kept:
+
+| Tried | Failures of 300 |
+|---|---|
+| No pre-vote is granted while a term is not durable | 28 |
+| After a slow sync of a term, a replica waits as long before it campaigns | 4, with a longer worst case |
+| Both | 14 |
+| A vote for an earlier term extends the campaign | 8; with the wait, 4 |

@@ -11,10 +11,11 @@ import (
 // to move once their entries are answered. If its links are also late, neither can wait for its backlog: the
 // replica is slow, the others elect a successor, and its writers resend at once.
 const (
-	// A node declines leadership and writers for minSlowHold after it was left out, and twice as long, up to
-	// maxSlowHold, after each relapse within maxSlowHold. A node that is fast only without load thus rarely gets any.
-	minSlowHold = 2 * time.Second
-	maxSlowHold = 32 * time.Second
+	// A node declines leadership and writers for minSlowHold after it was left out, and slowHoldFactor times as long,
+	// up to maxSlowHold, after each relapse within maxSlowHold. A node that is fast only without load thus rarely gets any.
+	minSlowHold    = 2 * time.Second
+	maxSlowHold    = 32 * time.Second
+	slowHoldFactor = 4
 	// lateLinkTimeout is how long a message may take over a late link, where it waits in a queue and is not lost.
 	lateLinkTimeout = time.Minute
 )
@@ -46,7 +47,7 @@ func (m *Monitor) replaceStanding(previous, current standing, now time.Duration)
 		if now-s.heldUntil > maxSlowHold {
 			s.holdDuration = 0
 		}
-		s.isHeld, s.holdDuration = true, min(max(2*s.holdDuration, minSlowHold), maxSlowHold)
+		s.isHeld, s.holdDuration = true, min(max(slowHoldFactor*s.holdDuration, minSlowHold), maxSlowHold)
 	}
 	s.leftOutCount += countIf(current.isLeftOut) - countIf(previous.isLeftOut)
 	s.slowCount += countIf(current.isSlow) - countIf(previous.isSlow)

@@ -21,10 +21,10 @@ func TestOnlyAMinorityIsTreatedAsSlow(t *testing.T) {
 	}
 }
 
-func TestEachRelapseDoublesTheTimeWithoutLeadership(t *testing.T) {
+func TestEachRelapseMultipliesTheTimeWithoutLeadership(t *testing.T) {
 	var now time.Duration
 	monitor := NewMonitor(1, func() Time { return Time{Monotonic: now} })
-	for _, expected := range []time.Duration{minSlowHold, 2 * minSlowHold, 4 * minSlowHold, 8 * minSlowHold, maxSlowHold, maxSlowHold} {
+	for _, expected := range []time.Duration{minSlowHold, 4 * minSlowHold, maxSlowHold, maxSlowHold} {
 		monitor.replaceStanding(standing{}, standing{isLeftOut: true}, now)
 		now += time.Minute
 		monitor.Tick()

@@ -73,6 +73,21 @@ func TestMildlySlowLeaderHandsOverOnceAndReturns(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsSlowOnlyAsALeaderRarelyLeads(t *testing.T) {
+	runWithLeader(t, threeLedByB, func(s *transcript) {
+		s.startWriter(time.Second)
+		termCount := len(s.checker.leaders)
+		s.runUntil(45*time.Second, func() bool {
+			if s.b.linkDelay = 0; s.findLeader() == s.b {
+				s.b.linkDelay = 7 * time.Millisecond
+			}
+			return false
+		})
+		changeCount := len(s.checker.leaders) - termCount
+		s.require(changeCount == 5, "the leader changed %d times in 45 s, expected three handovers and two returns", changeCount)
+	})
+}
+
 func TestSlowLeaderKeepsAnIdleShard(t *testing.T) {
 	runWithLeader(t, threeLedByB, func(s *transcript) {
 		s.runFor(3 * time.Second)
