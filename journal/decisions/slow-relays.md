@@ -40,6 +40,15 @@ delays grew to 110 ms until the next reshaping. With the present rule, 24 of 24 
 
 The simulation does not delay timers, so it does not run the second rule. When 24 of 72 members recovered and their penalties ended together, no view needed a repair in four seeds, and single pages took 49 to 65 ms.
 
+With the first version and the [new receive path](receive-path.md), the command above gave these figures in three alternating runs on 32 cores. They cover all views, the slow ones included.
+
+| | Visible p50, ms | Visible p99, ms | A slow view's page faults a second | Views' cores |
+|---|---|---|---|---|
+| dc62ca92 | 2,810, 710, 1,181 | 4,674, 951, 1,405 | 6,081, 3,203, 3,313 | 12.5, 12.1, 11.9 |
+| Changed | 148, 151, 176 | 355, 286, 299 | 2,895, 2,912, 2,946 | 10.9, 10.6, 10.5 |
+
+The hypervisor took about one core from the runs of dc62ca92, and at most 0.4 from the others, which overstates the gain.
+
 | Not built | Reason |
 |---|---|
 | A flag "behind" in the report | Such a view is busy all the time, so it is overloaded already. |
