@@ -35,13 +35,29 @@ Nodes keep the conditions of tombstones, with watched keys. Programs of 8709d7a4
 - An eraser of a port's key needs `read` in the country's shard. The former fallback read the port's whole shard.
 - `Client.Erase` cannot stay, since the planner imports `client`.
 
+## Cost
+
+The command's CPU seconds against a `dev` cluster that shared three cores with it. These are single runs at a load average above 100, so only large differences count.
+
+| Erasure | 8709d7a4 | Now |
+|---|---|---|
+| One key | 0.04 | 0.04 |
+| One packing | 0.03 | 0.04, with its link |
+| 50,000 keys with one plain event | 1.06 | 1.09 |
+| 10,000 packed keys in 500 containers | 1.34 | 0.75 |
+| 10,000 packings | 1.49 | 0.93, with their links |
+
 ## Checks
 
 - The views' equivalence test, the storage fixtures and the change feed's model draw bounded targets and links. `TestViewsAgreeAfterBoundedTargetsAndLinks` adds pins, a delayed rebuild, a replay and a restore.
 - `TestNoAcceptedErasureChangesAHoldThatIsNotNamed` compares a real view before and after 80 random histories' erasures in three shards. It found that a link matches a declaration in another shard only loosely, which can add a hold. That is a known issue.
 - A wrong guess: the first pass of a rebuild seemed complete if an earlier tombstone had no links and covered only stubs. But it decides whether a later tombstone's links count. The model of links found that.
+- The same test of views passed 8,000 seeds, after seed 848 had found a search for checkpoints from position 0.
+- `TestErasureReachesAQuarantineWhoseForkIsEvicted` found that a bound among a quarantine's evicted records was taken for common to both histories.
 
 ## Changed tests
 
 The tests of the simulation, its retries and its watched keys went with them: `concurrent_erasures_test.go`, `partial_erasure_test.go`, `unrelated_erasures_test.go`, and those that expected a refusal for an event after the plan.
 `TestEventsBetweenAPlanAndItsTombstoneStay` and `TestErasureBeforeFeatureLevel5IsRefusedOrExact` replace the last group.
+The property test no longer limits needless refusals, which measured the simulation; it requires a hold for each. Tests whose marker is a holder, or that need a packing gone, pass `--no-links`.
+Of the earlier reproductions, one adds that flag, one now requires the outcome of an erasure before the concurrent hold, and three programs call `erasure.EraseKeys`.
