@@ -140,10 +140,10 @@ type factCache struct {
 }
 
 // OnPosition implements view.EventObserver.
-func (c *factCache) OnPosition(position uint64) (isWatching bool) {
-	c.position.Store(position)
-	return c.entryCount.Load() != 0
-}
+func (c *factCache) OnPosition(position uint64) { c.position.Store(position) }
+
+// IsWatchingAny implements view.EventObserver.
+func (c *factCache) IsWatchingAny() bool { return c.entryCount.Load() != 0 }
 
 // IsWatching implements view.EventObserver.
 func (c *factCache) IsWatching(keyHash entry.KeyHash) bool {
@@ -215,7 +215,7 @@ func (c *factCache) addRow(keyHash entry.KeyHash, encoded []byte) {
 	}
 	row, _ := rules.DecodeState(bytes.Clone(encoded)) // The caller has decoded it.
 	cached := c.insertEntry(keyHash, nil)
-	cached.startPosition = c.position.Load()
+	cached.startPosition = row.LastPosition
 	cached.timeline = &timeline{states: []timedState{{position: cached.startPosition, reducer: rules.ContinueState(row)}}}
 	c.resizeEntry(cached, 0, stateOverheadBytes+len(encoded))
 }

@@ -40,7 +40,7 @@ A view can be ahead in one shard and behind in another. The index keeps, for eac
 |---|---|
 | Cache states by the row's bytes, as before | Any event of the container discarded it: 2 s for each `get` at 100,000 events. |
 | Extend an entry from later rows | A row lacks the count of expired events, and may drop a late fact at once. |
-| **Copy the key's events to the entry, and reduce them at the next read** | Chosen. A view with an empty cache pays one atomic store for each entry. |
+| **Copy the key's events to the entry, and reduce them at the next read** | Chosen. A view with an empty cache pays one atomic store for each batch. |
 | Create an entry from every row that is nearly full | Only once the shard has an index, and only for linked rows. Hot keys would otherwise fill every view's cache. |
 
 A row that has dropped nothing, of a key that was never removed, is its own history. That removed the read which every inherited holder caused in a split port's other shard.
