@@ -49,6 +49,9 @@ With the first version and the [new receive path](receive-path.md), the command 
 
 The hypervisor took about one core from the runs of dc62ca92, and at most 0.4 from the others, which overstates the gain.
 
+The healthy views alone were measured with real processes only at 1,500 events/s, in single runs on 4 busy cores. Their visible p50 and p99 were 16 and 31 ms normally, and 15 and 24 with a third of the
+machines slow. dc62ca92 had 9 and 23, and 10 and 29, so that load does not show the problem.
+
 | Not built | Reason |
 |---|---|
 | A flag "behind" in the report | Such a view is busy all the time, so it is overloaded already. |
