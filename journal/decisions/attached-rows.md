@@ -97,3 +97,16 @@ The cost: after an orderly reboot, or in a container whose own large `/dev/shm` 
 | Without the save | 0.20 | 1.50 | 1.55 |
 
 What remains is the attach, at 1.2 µs of CPU time a row: the checksum 0.43, the custody index 0.44 and the hash index 0.24.
+
+`CHAINLOG_DISABLE_AVX512=1 chainlog bench --rate 40000 --writers 3200 --shared-client --keys 1440000 --history-factor 1 --views 8 --restart-views --keep-caches --duration 20s`, in three alternating runs on an
+otherwise idle 32-core machine. The last of six views, in seconds. The second commit also has the other changes of that day:
+
+| | Stopped | Loaded | Serving | Visible p99 meanwhile, ms | Replicas sent, MB |
+|---|---|---|---|---|---|
+| 8709d7a4 | 5.26, 2.17, 2.02 | 7.74, 4.02, 4.11 | 10.42, 4.84, 5.05 | 336, 347, 312 | 1,512, 1,097, 1,059 |
+| 98c3c978 | 0.40, 0.44, 0.44 | 1.65, 1.99, 1.67 | 1.95, 2.41, 1.98 | 486, 383, 409 | 664, 664, 653 |
+
+The p99 during the restart is higher; its cause was not isolated. It covers a shorter time, and a view serves once it is within 250 ms of the head.
+
+**A start with an empty disk has no faster step.** With the smaller command and no `--keep-caches`, the slower view loaded after 7.7 s and served after 8.3, while the host took a quarter of the cores.
+The load cost 2.7 µs a row: fetching and checking 1.1, storing 0.8, the chunk cache 0.5 and the index 0.3. The rest is the live log, as in [state-first-snapshots.md](state-first-snapshots.md). Chunks still compete with live pages for a link.
