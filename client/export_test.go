@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/ridgeway-exchange/chainlog/entry"
 )
 
 // SetLeaderLookupTimeout must precede the first Consumer.
@@ -86,3 +88,6 @@ func (o *Outbox) DowngradeRequeuedKeys() error {
 		return err
 	})
 }
+
+// ListLinkEntries returns the entries that precede the tombstones of the plan.
+func (p *ErasurePlan) ListLinkEntries() []entry.Entry { return p.listLinkEntries() }

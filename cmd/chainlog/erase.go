@@ -13,7 +13,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/jsonlines"
 )
 
@@ -109,7 +108,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 		}
 	}
 	keys := request.Keys
-	plans, err := erasure.Plan(ctx, logClient, request)
+	plans, err := logClient.PlanErasureRequest(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -121,7 +120,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 			app.printNotice("A node may keep records of %s that a recovery gave up, so the erasure there also covers the keys without events.", plan.Shard)
 		}
 	}
-	unmatchedKeys := erasure.ListUnmatchedKeys(keys, plans)
+	unmatchedKeys := client.ListUnmatchedKeys(keys, plans)
 	for _, key := range unmatchedKeys {
 		app.printNotice("warning: key %q matches no event in %s", key, pattern)
 	}
@@ -135,7 +134,7 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 }
 
 // applyErasure reports plans, which is parallel to request.Shards, and appends or prepares their tombstones.
-func (app *application) applyErasure(ctx context.Context, pattern string, request *erasure.Request, plans []erasure.ShardPlan, options eraseOptions) error {
+func (app *application) applyErasure(ctx context.Context, pattern string, request *client.ErasureRequest, plans []client.ErasurePlan, options eraseOptions) error {
 	for _, plan := range plans {
 		if options.isDryRun {
 			if plan.SearchErr != nil {
@@ -146,7 +145,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 		app.printErasurePlan(plan)
 	}
 	shards := request.Shards
-	getPlan := func(shard entry.ShardName) *erasure.ShardPlan { return &plans[slices.Index(shards, shard)] }
+	getPlan := func(shard entry.ShardName) *client.ErasurePlan { return &plans[slices.Index(shards, shard)] }
 	switch {
 	case options.isDryRun:
 		app.printText("dry run: nothing was erased")
@@ -157,7 +156,7 @@ func (app *application) applyErasure(ctx context.Context, pattern string, reques
 				return getPlan(shard).ListEntries(), nil
 			}})
 	}
-	resultsByShard, appendErr := erasure.Append(ctx, app.logClient, plans)
+	resultsByShard, appendErr := client.AppendErasures(ctx, app.logClient, plans)
 	if resultsByShard == nil {
 		return appendErr
 	}
@@ -188,12 +187,12 @@ func (app *application) storeTombstones(ctx context.Context, results []client.Re
 }
 
 // readErasureRequest returns the request without its shards, and the "shard" members of the file's keys.
-func (app *application) readErasureRequest(options eraseOptions) (request erasure.Request, keyShards map[entry.ShardName]bool, err error) {
-	request = erasure.Request{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, IsForRootKeys: options.preparePath != ""}
+func (app *application) readErasureRequest(options eraseOptions) (request client.ErasureRequest, keyShards map[entry.ShardName]bool, err error) {
+	request = client.ErasureRequest{RemovableHolds: options.removableHolds, IsPortOnly: options.isPortOnly, IsForRootKeys: options.preparePath != ""}
 	if options.keepsLinks {
-		request.Links = erasure.LinksKept
+		request.Links = client.LinksKept
 	} else if options.dropsLinks {
-		request.Links = erasure.LinksDropped
+		request.Links = client.LinksDropped
 	}
 	keyShards = map[entry.ShardName]bool{}
 	switch {
@@ -202,7 +201,7 @@ func (app *application) readErasureRequest(options eraseOptions) (request erasur
 	case options.keyHash != "" && !options.hasIndex:
 		err = newUsageError("--key-hash needs --position and --index")
 	case options.hasPosition:
-		event := erasure.EventReference{Position: options.position}
+		event := client.EventReference{Position: options.position}
 		if options.hasIndex {
 			event.Index = &options.index
 		}
@@ -227,14 +226,14 @@ func (app *application) readErasureRequest(options eraseOptions) (request erasur
 }
 
 // addErasureReference adds a key or an event to r. It refuses a mixture, in which a key is probably an event that has lost its position.
-func addErasureReference(r *erasure.Request, reference jsonlines.Reference) error {
+func addErasureReference(r *client.ErasureRequest, reference jsonlines.Reference) error {
 	switch {
 	case reference.Position != 0:
-		r.Events = append(r.Events, erasure.EventReference(reference))
+		r.Events = append(r.Events, client.EventReference(reference))
 	case reference.Key == "" || len(reference.Key) > entry.MaxKeyBytes:
 		return entry.Errorf(entry.CodeInvalidArgument, "the key has %d bytes; expected 1 to %d", len(reference.Key), entry.MaxKeyBytes)
 	default:
-		// erasure.Plan accepts such a key beside another spelling of the object that it names.
+		// client.planErasure accepts such a key beside another spelling of the object that it names.
 		if err := epcis.CheckQueryKey(reference.Key); err != nil {
 			return err
 		}

@@ -3,19 +3,19 @@ package main
 import (
 	"fmt"
 
-	"github.com/ridgeway-exchange/chainlog/erasure"
+	"github.com/ridgeway-exchange/chainlog/client"
 )
 
 // erasureLine is a tombstone's result with the keys that it covers.
 type erasureLine struct {
 	resultLine
-	Targets        []erasure.Match         `json:"targets,omitempty"`
-	Copies         []erasure.RemainingCopy `json:"remaining_copies,omitempty"`
-	PossibleCopies []erasure.RemainingCopy `json:"possible_copies,omitempty"`
+	Targets        []client.ErasureMatch  `json:"targets,omitempty"`
+	Copies         []client.RemainingCopy `json:"remaining_copies,omitempty"`
+	PossibleCopies []client.RemainingCopy `json:"possible_copies,omitempty"`
 }
 
 // printErasurePlan prints the matches unless --json is set, and the warnings.
-func (app *application) printErasurePlan(plan erasure.ShardPlan) {
+func (app *application) printErasurePlan(plan client.ErasurePlan) {
 	shard := plan.Shard
 	if plan.SearchErr != nil {
 		app.printNotice("warning: the events in %s were not counted, so a mistyped key, an open hold or a copy goes unnoticed: %s", shard, describeError(plan.SearchErr))
@@ -49,7 +49,7 @@ func (app *application) printErasurePlan(plan erasure.ShardPlan) {
 }
 
 // printErasureResults prints one line for each tombstone of plan. The first has the remaining copies.
-func (app *application) printErasureResults(plan erasure.ShardPlan, results []erasure.Result, tally *resultTally) {
+func (app *application) printErasureResults(plan client.ErasurePlan, results []client.TombstoneResult, tally *resultTally) {
 	for _, result := range results {
 		line := erasureLine{newResultLine(plan.Shard, result.Result), result.Matches, plan.Copies, plan.PossibleCopies}
 		plan.Copies, plan.PossibleCopies = nil, nil

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 )
 
 func newSubmitCommand(app *application) *cobra.Command {
@@ -32,10 +31,10 @@ of 'chainlog erase' again.`,
 			if err != nil {
 				return err
 			}
-			if err := erasure.CheckProposal(command.Context(), logClient, proposal, removableHolds); err != nil {
+			results, err := logClient.SubmitCheckedProposal(command.Context(), proposal, removableHolds, func() []client.Result { return logClient.SubmitProposal(command.Context(), proposal) })
+			if err != nil {
 				return err
 			}
-			results := logClient.SubmitProposal(command.Context(), proposal)
 			var tally resultTally
 			var tombstones []client.Result
 			for index, result := range results {

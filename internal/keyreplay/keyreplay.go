@@ -8,10 +8,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/erasureindex"
 	"github.com/ridgeway-exchange/chainlog/proof"
+	"github.com/ridgeway-exchange/chainlog/verifier"
 )
 
 // Keys maps key hashes to their keys.
@@ -26,7 +26,7 @@ func (k Keys) HasHash(keyHash entry.KeyHash) bool {
 // Source reads the proved records of one shard.
 type Source struct {
 	// FindKeyRecords yields the events and tombstones of up to proof.MaxSelectorKeys keys, up to position to, in order.
-	FindKeyRecords func(ctx context.Context, keys Keys, to uint64) iter.Seq2[*client.Record, error]
+	FindKeyRecords func(ctx context.Context, keys Keys, to uint64) iter.Seq2[*verifier.Record, error]
 	// GetTombstone returns the tombstone at a position that a stub cites.
 	GetTombstone func(ctx context.Context, position uint64) (*entry.Tombstone, error)
 }
@@ -34,7 +34,7 @@ type Source struct {
 // Event is the event at Index of Record.
 type Event struct {
 	KeyHash entry.KeyHash
-	Record  *client.Record
+	Record  *verifier.Record
 	Index   int
 	HasBody bool
 	// FindErasure is that of a view.Event.
@@ -51,7 +51,7 @@ type Visitor struct {
 
 // VisitRecords visits the records of keys up to position to, those of each key in order. It
 // passes the part of keys that the visit is for; a record can be visited again for another part.
-func (s Source) VisitRecords(ctx context.Context, keys Keys, to uint64, visit func(*client.Record, Keys)) error {
+func (s Source) VisitRecords(ctx context.Context, keys Keys, to uint64, visit func(*verifier.Record, Keys)) error {
 	for keyHashes := range slices.Chunk(slices.Collect(maps.Keys(keys)), proof.MaxSelectorKeys) {
 		part := make(Keys, len(keyHashes))
 		for _, keyHash := range keyHashes {
@@ -112,7 +112,7 @@ type positionedTarget struct {
 // keyProgress is what the visitor has received of a key in this pass.
 type keyProgress struct{ lastEventPosition, erasedThrough uint64 }
 
-func (r *replay) addRecord(record *client.Record, keys Keys) {
+func (r *replay) addRecord(record *verifier.Record, keys Keys) {
 	if record.Entry.Kind == entry.KindTombstone {
 		for _, target := range record.Entry.Tombstone.Targets {
 			if keys.HasHash(target.KeyHash) {
@@ -147,7 +147,7 @@ func (r *replay) addLaterTombstone(position uint64, tombstone *entry.Tombstone, 
 	}
 }
 
-func (r *replay) addEvent(record *client.Record, index int) {
+func (r *replay) addEvent(record *verifier.Record, index int) {
 	keyHash, erasedBy := record.Entry.Events[index].KeyHash, record.Entry.Events[index].ErasedBy
 	if record.Position > r.erased.GetKeyBound(keyHash) {
 		r.applyKeyErasure(keyHash)

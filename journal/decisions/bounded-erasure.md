@@ -61,3 +61,8 @@ The tests of the simulation, its retries and its watched keys went with them: `c
 `TestEventsBetweenAPlanAndItsTombstoneStay` and `TestErasureBeforeFeatureLevel5IsRefusedOrExact` replace the last group.
 The property test no longer limits needless refusals, which measured the simulation; it requires a hold for each. Tests whose marker is a holder, or that need a packing gone, pass `--no-links`.
 Of the earlier reproductions, one adds that flag, one now requires the outcome of an erasure before the concurrent hold, and three programs call `erasure.EraseKeys`.
+
+## The planner stays in `client`
+
+It first became a package `erasure` above `client`. That removed `Client.Erase` and the other documented methods, since they would have needed an import cycle, and users gained nothing from the break.
+The planner needs only the rules, and not the package `custody`, so it moved back under the released names. Only the planners that returned tombstones without links are gone.

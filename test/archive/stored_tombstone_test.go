@@ -8,7 +8,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/archive"
 	"github.com/ridgeway-exchange/chainlog/internal/server/storage/objectstore"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -40,7 +39,7 @@ func TestErasureWaitsUntilItsTombstoneIsStoredOrReportsThatItIsNot(t *testing.T)
 	if result := cluster.MustRun("", "erase", shard, "--key", "kept"); !strings.Contains(result.Stderr, warning) {
 		t.Fatalf("expected a warning during the outage: %s", result)
 	}
-	results, err := erasure.EraseKeys(harness.NewContext(t), cluster.Client, shard, []byte("other"))
+	results, err := cluster.Client.Erase(harness.NewContext(t), shard, []byte("other"))
 	if len(results) != 1 || results[0].Outcome != client.Saved || entry.GetCode(err) != entry.CodeUnavailable {
 		t.Fatalf("Erase returned %+v and %v during the outage, expected a receipt and unavailable", results, err)
 	}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 )
@@ -56,7 +56,7 @@ func TestSubmittedTombstoneRemovesNoHoldThatFollowsItsCheck(t *testing.T) {
 			f := startFixtureWith(t, devcluster.Options{Shards: []entry.ShardName{"nl", "nl/rtm"}, FeatureLevel: level})
 			f.MustRun(`{"key":"box","type":"gate_in"}`, "append", "nl/rtm")
 			proposal := testutil.Must(client.LoadProposal(f.signAsRoot("erase", "nl/rtm", "--key", "box")))
-			testutil.RequireNoError(t, erasure.CheckProposal(t.Context(), f.Client, proposal, nil))
+			testutil.RequireNoError(t, checkProposal(t.Context(), f.Client, proposal, nil))
 			f.MustRun(`{"key":"box","type":"customs_hold.vet"}`, "append", "nl/rtm")
 			if result := f.Client.SubmitProposal(t.Context(), proposal)[0]; (result.Outcome == client.Saved) != (level == entry.FeatureLevelCustodyControls) {
 				t.Errorf("the tombstone is %s, expected saved only with a bounded target", result.Outcome)
@@ -64,4 +64,10 @@ func TestSubmittedTombstoneRemovesNoHoldThatFollowsItsCheck(t *testing.T) {
 			f.requireRefusal("customs_hold.vet", "admin", "erase", "nl/rtm", "--key", "box")
 		})
 	}
+}
+
+// checkProposal returns the error of the check that precedes a submission.
+func checkProposal(ctx context.Context, logClient *client.Client, proposal *client.Proposal, removable client.RemovableHolds) error {
+	_, err := logClient.SubmitCheckedProposal(ctx, proposal, removable, func() []client.Result { return nil })
+	return err
 }

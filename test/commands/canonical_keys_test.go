@@ -15,7 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -65,7 +64,7 @@ func TestOnlyCanonicalKeysAreAdmittedAfterTheUpgrade(t *testing.T) {
 		if len(records) != 2 || string(records[1].Entry.Events[0].Key) != canonicalKey {
 			t.Fatalf("the history of %s is %v, expected its hold and a release under %s", spelling, records, canonicalKey)
 		}
-		testutil.RequireNoError(t, testutil.Must(erasure.EraseKeys(ctx, cluster.Client, "nl/rtm", []byte(spelling)))[0].Err)
+		testutil.RequireNoError(t, testutil.Must(cluster.Client.Erase(ctx, "nl/rtm", []byte(spelling)))[0].Err)
 		for _, record := range records {
 			if !testutil.Must(cluster.Client.GetRecord(ctx, "nl/rtm", record.Position)).Entry.HasStubs() {
 				t.Errorf("Erase of %s left the event at position %d", spelling, record.Position)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
@@ -57,7 +56,7 @@ func TestLinkWithAMisplacedQualifierIsRefusedByQueriesAndErasures(t *testing.T) 
 	_, errs["GetShipment"] = fetchShipment(t, cluster, "nl/rtm", link, 0)
 	_, errs["ListHoldings"] = fetchHoldings(t, cluster, "nl/rtm", link, 0)
 	_, errs["GetHistory"] = cluster.Client.GetHistory(ctx, "nl/rtm", []byte(link))
-	_, errs["Erase"] = erasure.EraseKeys(ctx, cluster.Client, "nl/rtm", []byte(link))
+	_, errs["Erase"] = cluster.Client.Erase(ctx, "nl/rtm", []byte(link))
 	errs["FindRecords"] = nil
 	for _, err := range cluster.Client.FindRecords(ctx, "nl/rtm", client.Query{Key: []byte(link)}) {
 		errs["FindRecords"] = err

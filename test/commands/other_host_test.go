@@ -8,7 +8,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
@@ -117,7 +116,7 @@ func TestErasureOfAnotherHostsDigitalLinkWithoutViews(t *testing.T) {
 			t.Errorf("expected a refusal to erase an alias: %s", result)
 		}
 	}
-	_, err := erasure.Plan(t.Context(), cluster.Client, erasure.Request{Shards: []entry.ShardName{"nl/rtm"}, Events: []erasure.EventReference{{Position: aliasPosition, Index: new(0)}}})
+	_, err := cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{"nl/rtm"}, Events: []client.EventReference{{Position: aliasPosition, Index: new(0)}}})
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
 	// The erasure of only the canonical spelling keeps the aliases.
 	testutil.RequireNoError(t, cluster.Client.AppendEntries(t.Context(), "nl/rtm", cluster.NewKeyTombstones("nl/rtm", []byte(link))...)[0].Err)

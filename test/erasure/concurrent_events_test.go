@@ -10,7 +10,6 @@ import (
 
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -37,14 +36,14 @@ func newPackingEvent(key, child, parent string) entry.Event {
 }
 
 // planKeys plans the erasure of keys in portShard.
-func planKeys(t *testing.T, cluster *harness.Cluster, keys ...string) []erasure.ShardPlan {
+func planKeys(t *testing.T, cluster *harness.Cluster, keys ...string) []client.ErasurePlan {
 	t.Helper()
-	return testutil.Must(erasure.Plan(t.Context(), cluster.Client, erasure.Request{Shards: []entry.ShardName{portShard}, Keys: keys, CoversUnmatchedKeys: true}))
+	return testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: keys, CoversUnmatchedKeys: true}))
 }
 
 // appendPlans returns the first error of any tombstone.
-func appendPlans(t *testing.T, cluster *harness.Cluster, plans []erasure.ShardPlan) error {
-	results, err := erasure.Append(t.Context(), cluster.Client, plans)
+func appendPlans(t *testing.T, cluster *harness.Cluster, plans []client.ErasurePlan) error {
+	results, err := client.AppendErasures(t.Context(), cluster.Client, plans)
 	for _, result := range slices.Concat(results...) {
 		err = cmp.Or(err, result.Err)
 	}

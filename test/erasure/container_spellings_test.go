@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -18,9 +17,9 @@ func TestErasureFindsAContainersHoldUnderAnUnlistedSpelling(t *testing.T) {
 	hold := cluster.SignVerbatim("nl/rtm", entry.NewEvent("customs_hold.vet", []byte(spelling), nil))
 	testutil.RequireNoError(t, cluster.Client.Submit(ctx, "nl/rtm", hold)[0].Err)
 	cluster.Migrate()
-	_, err := erasure.EraseKeys(ctx, cluster.Client, "nl/rtm", []byte("box"))
+	_, err := cluster.Client.Erase(ctx, "nl/rtm", []byte("box"))
 	requireHoldRefusal(t, err)
 
 	cluster.MustRun(formatEvent(pallet, "customs_release.vet"), "append", "nl/rtm")
-	testutil.RequireNoError(t, testutil.Must(erasure.EraseKeys(ctx, cluster.Client, "nl/rtm", []byte("box")))[0].Err)
+	testutil.RequireNoError(t, testutil.Must(cluster.Client.Erase(ctx, "nl/rtm", []byte("box")))[0].Err)
 }

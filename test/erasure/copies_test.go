@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -75,7 +75,7 @@ func appendInOneEntry(t *testing.T, cluster *harness.Cluster, document string) {
 // checkCopies fails unless the remaining copies of the erasure of key, or only its possible ones if isUncertain, are under the other keys of objects.
 func checkCopies(t *testing.T, cluster *harness.Cluster, key string, objects []string, isUncertain bool) error {
 	t.Helper()
-	plan := testutil.Must(erasure.Plan(t.Context(), cluster.Client, erasure.Request{Shards: []entry.ShardName{portShard}, Keys: []string{key}}))[0]
+	plan := testutil.Must(cluster.Client.PlanErasureRequest(t.Context(), client.ErasureRequest{Shards: []entry.ShardName{portShard}, Keys: []string{key}}))[0]
 	if isUncertain != (len(plan.PossibleCopies) != 0) {
 		return fmt.Errorf("key %.40s has %d possible copies with isUncertain = %t", key, len(plan.PossibleCopies), isUncertain)
 	}

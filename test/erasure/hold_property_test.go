@@ -15,7 +15,6 @@ import (
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -37,7 +36,7 @@ type holdScenario struct {
 	keys   []string
 	// packings has the members of each EPCIS event so far, and events the address of each log event.
 	packings []string
-	events   []erasure.EventReference
+	events   []client.EventReference
 	// steps describes the history for a failure.
 	steps []string
 	// addedHoldErr reports that an erasure with links has added a hold across shards.
@@ -108,18 +107,18 @@ func (s *holdScenario) appendEvents(writer *client.Writer, shard entry.ShardName
 		receipt := testutil.Must(writer.Append(s.t.Context(), events...))
 		s.steps[len(s.steps)-1] += fmt.Sprintf(" at %d of %s", receipt.Position, shard)
 		for index := range events {
-			s.events = append(s.events, erasure.EventReference{Shard: shard, Position: receipt.Position, Index: &index})
+			s.events = append(s.events, client.EventReference{Shard: shard, Position: receipt.Position, Index: &index})
 		}
 	}
 }
 
-func (s *holdScenario) drawRequest(shards []entry.ShardName) (request erasure.Request) {
+func (s *holdScenario) drawRequest(shards []entry.ShardName) (request client.ErasureRequest) {
 	request.IsPortOnly, request.Shards = true, chooseElement(s.random, shards, shards[:1], shards[len(shards)-1:])
 	if s.random.IntN(4) == 0 {
-		request.RemovableHolds = erasure.RemovableHolds{chooseElement(s.random, holdTypes...)}
+		request.RemovableHolds = client.RemovableHolds{chooseElement(s.random, holdTypes...)}
 	}
-	request.Links = chooseElement(s.random, erasure.LinksKept, erasure.LinksDropped)
-	events := slices.DeleteFunc(slices.Clone(s.events), func(event erasure.EventReference) bool { return !slices.Contains(request.Shards, event.Shard) })
+	request.Links = chooseElement(s.random, client.LinksKept, client.LinksDropped)
+	events := slices.DeleteFunc(slices.Clone(s.events), func(event client.EventReference) bool { return !slices.Contains(request.Shards, event.Shard) })
 	isByKey, description := s.random.IntN(2) == 0 || len(events) == 0, fmt.Sprintf("erase in %v with %v and link mode %d:", request.Shards, request.RemovableHolds, request.Links)
 	for range chooseElement(s.random, 1, 1, 2) {
 		if isByKey {
@@ -165,24 +164,24 @@ type erasureCounts map[[2]bool]int
 // eraseRandomTargets saves a random erasure, also if the check refuses it. It fails if the check accepts one that changes a hold.
 func (s *holdScenario) eraseRandomTargets(v *view.View, shards []entry.ShardName, counts erasureCounts) error {
 	ctx, request := s.t.Context(), s.drawRequest(shards)
-	hasLinks := request.Links == erasure.LinksKept
+	hasLinks := request.Links == client.LinksKept
 	listUnnamedHolds := func() map[string]string {
 		holds := s.listHolds(v, shards)
 		maps.DeleteFunc(holds, func(_, eventType string) bool { return !hasLinks && slices.Contains(request.RemovableHolds, eventType) })
 		return holds
 	}
 	before, isChanged := listUnnamedHolds(), false
-	plans, refusal := erasure.Plan(ctx, v.GetClient(), request)
+	plans, refusal := v.GetClient().PlanErasureRequest(ctx, request)
 	if refusal != nil && (hasLinks || len(before) == 0) {
 		s.t.Fatalf("an erasure with links or without a hold is refused with %v, after\n%s", refusal, strings.Join(s.steps, "\n"))
 	} else if refusal != nil {
 		testutil.RequireCode(s.t, refusal, entry.CodeUnsafeChange)
 		permissive := request
 		permissive.RemovableHolds = holdTypes
-		plans = testutil.Must(erasure.Plan(ctx, v.GetClient(), permissive))
+		plans = testutil.Must(v.GetClient().PlanErasureRequest(ctx, permissive))
 	}
 	for _, index := range s.random.Perm(len(plans)) {
-		for _, result := range testutil.Must(erasure.Append(ctx, v.GetClient(), plans[index:index+1]))[0] {
+		for _, result := range testutil.Must(client.AppendErasures(ctx, v.GetClient(), plans[index:index+1]))[0] {
 			testutil.RequireNoError(s.t, result.Err)
 		}
 		// The erasure can be interrupted after any shard.
@@ -256,7 +255,7 @@ func TestNoLaterHoldOfAnErasedBusyKeyReachesItsFormerContents(t *testing.T) {
 		s := newHoldScenario(t, seed, index)
 		s.appendEvents(writer, countryShard, 2+s.random.IntN(5))
 		key := s.keys[index%len(s.keys)]
-		plans := testutil.Must(erasure.Plan(ctx, cluster.Client, erasure.Request{Shards: shards, Keys: []string{key}, RemovableHolds: holdTypes, CoversUnmatchedKeys: true}))
+		plans := testutil.Must(cluster.Client.PlanErasureRequest(ctx, client.ErasureRequest{Shards: shards, Keys: []string{key}, RemovableHolds: holdTypes, CoversUnmatchedKeys: true}))
 		testutil.Must(writer.Append(ctx, entry.Event{Type: "customs_hold.busy", Key: []byte(key)}, entry.Event{Type: "customs_release.busy", Key: []byte(key)}))
 		testutil.RequireNoError(t, appendPlans(t, cluster, plans))
 		testutil.Must(writer.Append(ctx, entry.Event{Type: laterHold, Key: []byte(key)}))

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ridgeway-exchange/chainlog/entry"
-	"github.com/ridgeway-exchange/chainlog/erasure"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
@@ -98,9 +97,9 @@ func TestLibraryErasesWhatTheCommandErases(t *testing.T) {
 	position := cluster.AppendVerbatim(countryShard, entry.NewEvent("scanned", []byte(spelling), nil))
 	cluster.Migrate()
 	cluster.MustRun("", "shard", "create", "nl/rtm")
-	_, err := erasure.EraseKeys(ctx, cluster.Client, portShard, []byte(link))
+	_, err := cluster.Client.Erase(ctx, portShard, []byte(link))
 	testutil.RequireCode(t, err, entry.CodeUnsafeChange)
-	testutil.RequireNoError(t, testutil.Must(erasure.EraseKeys(ctx, cluster.Client, countryShard, []byte(link)))[0].Err)
+	testutil.RequireNoError(t, testutil.Must(cluster.Client.Erase(ctx, countryShard, []byte(link)))[0].Err)
 	if record := testutil.Must(cluster.Client.GetRecord(ctx, countryShard, position)); !record.Entry.Events[0].IsStub() {
 		t.Errorf("the event under %s is not erased", spelling)
 	}

@@ -1,16 +1,15 @@
-package erasure
+package client
 
 import (
 	"context"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
 // ListUnmatchedKeys returns the keys that are known to have no event, in any spelling, in plans.
-func ListUnmatchedKeys(keys []string, plans []ShardPlan) (unmatched []string) {
+func ListUnmatchedKeys(keys []string, plans []ErasurePlan) (unmatched []string) {
 	var matchedKeys []string
 	for _, plan := range plans {
 		if plan.SearchErr != nil {
@@ -33,14 +32,14 @@ func ListUnmatchedKeys(keys []string, plans []ShardPlan) (unmatched []string) {
 }
 
 // planKeys plans the erasure of all events of spellings that were acknowledged before the call, and of the aliases of unlisted.
-func planKeys(ctx context.Context, c *client.Client, shard entry.ShardName, spellings spellingList, unlisted []string, coversUnmatched, hasLinks bool) (ShardPlan, error) {
+func planKeys(ctx context.Context, c *Client, shard entry.ShardName, spellings spellingList, unlisted []string, coversUnmatched, hasLinks bool) (ErasurePlan, error) {
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return ShardPlan{}, err
+		return ErasurePlan{}, err
 	}
 	plan, err := matchKeys(ctx, c, shard, spellings, hasLinks)
 	if err != nil {
-		plan = ShardPlan{SearchErr: err}
+		plan = ErasurePlan{SearchErr: err}
 	}
 	plan.aliasTargets = listAliasTargets(shardID, unlisted)
 	if err != nil || coversUnmatched {
@@ -57,27 +56,27 @@ func planKeys(ctx context.Context, c *client.Client, shard entry.ShardName, spel
 	return plan, nil
 }
 
-func matchKeys(ctx context.Context, c *client.Client, shard entry.ShardName, spellings spellingList, hasLinks bool) (ShardPlan, error) {
+func matchKeys(ctx context.Context, c *Client, shard entry.ShardName, spellings spellingList, hasLinks bool) (ErasurePlan, error) {
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return ShardPlan{}, err
+		return ErasurePlan{}, err
 	}
-	s, err := newScanner(ctx, c, shard)
+	s, err := newErasureScanner(ctx, c, shard)
 	if err != nil {
-		return ShardPlan{}, err
+		return ErasurePlan{}, err
 	}
 	s.spellings, s.keys, s.checksLinks = spellings, spellings.hashKeys(shardID), hasLinks
 	keyHashes := make([]entry.KeyHash, len(s.keys))
 	for index, key := range s.keys {
 		keyHashes[index] = key.keyHash
 	}
-	positions, err := (&shardReader{logClient: c, shard: shard, position: s.lastPosition}).findPositions(ctx, keyHashes, 0)
+	positions, err := (&holdReader{logClient: c, shard: shard, position: s.lastPosition}).findPositions(ctx, keyHashes, 0)
 	if err != nil {
-		return ShardPlan{}, err
+		return ErasurePlan{}, err
 	}
 	matchCount := min(len(positions), len(s.keys))
-	s.matches, s.matchIndexes = make([]Match, 0, matchCount), make(map[entry.Target]int, matchCount)
+	s.matches, s.matchIndexes = make([]ErasureMatch, 0, matchCount), make(map[entry.Target]int, matchCount)
 	err = s.scanPositions(ctx, positions)
-	slices.SortFunc(s.matches, func(a, b Match) int { return compareIDs(a.id, b.id) })
+	slices.SortFunc(s.matches, func(a, b ErasureMatch) int { return compareIDs(a.id, b.id) })
 	return s.buildPlan(), err
 }

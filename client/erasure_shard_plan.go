@@ -1,16 +1,15 @@
-package erasure
+package client
 
 import (
 	"context"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
-// Match describes the events of one stored key, or the one event, that an erasure covers.
-type Match struct {
+// ErasureMatch describes the events of one stored key, or the one event, that an erasure covers.
+type ErasureMatch struct {
 	// Key is empty for a single event that is already erased.
 	Key string `json:"key"`
 	// EventCount events have content, and ErasedCount more were erased before.
@@ -40,8 +39,8 @@ type RemainingCopy struct {
 	Index    int    `json:"index"`
 }
 
-// ShardPlan is an erasure in one shard.
-type ShardPlan struct {
+// ErasurePlan is an erasure in one shard.
+type ErasurePlan struct {
 	Shard entry.ShardName
 	// Position is the one that the plan has read, and at which the erasure takes effect. It is 0 if the shard was not read.
 	Position uint64
@@ -49,7 +48,7 @@ type ShardPlan struct {
 	Targets []entry.Target
 	// CoversAbandonedKeys means that Targets has the keys without events, because a node may keep events of them that a recovery gave up.
 	CoversAbandonedKeys bool
-	Matches             []Match
+	Matches             []ErasureMatch
 	// Links are those that the shard lacks.
 	Links []entry.Event
 	// Repeats are the further deliveries and the declarations, under the same key, of events that get links. They are erased too.
@@ -58,7 +57,7 @@ type ShardPlan struct {
 	Copies []RemainingCopy
 	// PossibleCopies are either further Copies, or other shipments' events that reuse the eventID. No stored member tells which.
 	PossibleCopies []RemainingCopy
-	Holds          []Hold
+	Holds          []ErasedHold
 	// SearchErr is why the events or their links were not read, such as a missing read permission.
 	// Targets then covers every key, without links. Only AllHolds accepts that.
 	SearchErr error
@@ -76,7 +75,7 @@ type ShardPlan struct {
 }
 
 // CountLinks returns the number of links that stand for the erased events, including those that the shard has.
-func (p *ShardPlan) CountLinks() (count int) {
+func (p *ErasurePlan) CountLinks() (count int) {
 	for index := range p.Matches {
 		count += p.Matches[index].LinkCount
 	}
@@ -84,15 +83,15 @@ func (p *ShardPlan) CountLinks() (count int) {
 }
 
 // ListEntries returns the links and tombstones, in the order in which one grant must sign them.
-func (p *ShardPlan) ListEntries() []entry.Entry {
+func (p *ErasurePlan) ListEntries() []entry.Entry {
 	return slices.Concat(p.listLinkEntries(), p.tombstones, p.listLastTombstones())
 }
 
-func (p *ShardPlan) listLastTombstones() []entry.Entry {
+func (p *ErasurePlan) listLastTombstones() []entry.Entry {
 	return entry.NewTombstones(slices.Concat(p.staleLinks, p.aliasTargets))
 }
 
-func (p *ShardPlan) listNormalizedKeys() []string {
+func (p *ErasurePlan) listNormalizedKeys() []string {
 	keys := make([]string, len(p.Matches))
 	for index := range p.Matches {
 		keys[index] = p.Matches[index].Key
@@ -101,7 +100,7 @@ func (p *ShardPlan) listNormalizedKeys() []string {
 }
 
 // addTombstones completes a plan whose Targets name whole keys or single events, in the forms that the country's feature level has.
-func (p *ShardPlan) addTombstones(ctx context.Context, c *client.Client, r *Request) (err error) {
+func (p *ErasurePlan) addTombstones(ctx context.Context, c *Client, r *ErasureRequest) (err error) {
 	if p.removableHolds = r.RemovableHolds; len(p.Targets) == 0 {
 		return nil
 	}
@@ -140,11 +139,11 @@ func (p *ShardPlan) addTombstones(ctx context.Context, c *client.Client, r *Requ
 }
 
 // checkWithoutLinks fails if a request for links that cannot have any must not continue without them.
-func (p *ShardPlan) checkWithoutLinks(mode LinkMode) error {
+func (p *ErasurePlan) checkWithoutLinks(mode LinkMode) error {
 	switch {
 	case p.SearchErr != nil && mode == LinksKept:
 		return p.SearchErr
-	case mode == LinksKept, slices.ContainsFunc(p.Matches, func(match Match) bool { return match.ChangesPacking }):
+	case mode == LinksKept, slices.ContainsFunc(p.Matches, func(match ErasureMatch) bool { return match.ChangesPacking }):
 		return entry.Errorf(entry.CodeUnsafeChange, "links need feature level %d, and without one a packing's erasure hides every later hold of its container; nothing was erased. Run 'chainlog upgrade finalize %s' first, or use %s",
 			entry.FeatureLevelCustodyControls, p.Shard.GetCountry(), noLinksAdvice)
 	}
@@ -152,7 +151,7 @@ func (p *ShardPlan) checkWithoutLinks(mode LinkMode) error {
 }
 
 // hasLevel5 reports whether country admits bounded targets and links. An unavailable registry must not prevent an erasure.
-func hasLevel5(ctx context.Context, c *client.Client, country string) (bool, error) {
+func hasLevel5(ctx context.Context, c *Client, country string) (bool, error) {
 	state, err := c.GetCachedRegistry(ctx, country)
 	if err != nil {
 		return false, err

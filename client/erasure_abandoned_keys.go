@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/registry"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
@@ -17,7 +16,7 @@ import (
 const formerReplicaTimeout = 5 * time.Second
 
 // mayHaveFormerReplica reports whether a registered node that shard has left keeps its replica, or does not answer.
-func mayHaveFormerReplica(ctx context.Context, c *client.Client, state *registry.State, shard entry.ShardName) bool {
+func mayHaveFormerReplica(ctx context.Context, c *Client, state *registry.State, shard entry.ShardName) bool {
 	definition, _ := state.GetShard(shard)
 	return slices.ContainsFunc(state.ListNodes(), func(node entry.Node) bool {
 		if !definition.HadReplicaOn(node.Number) || definition.HasReplicaOn(node.Number) {
@@ -29,7 +28,7 @@ func mayHaveFormerReplica(ctx context.Context, c *client.Client, state *registry
 }
 
 // findQuarantine reports whether a registered node that has or had a replica of shard reports a quarantine, and whether one does not answer.
-func findQuarantine(ctx context.Context, c *client.Client, state *registry.State, shard entry.ShardName) (isReported, hasUnreachableNode bool) {
+func findQuarantine(ctx context.Context, c *Client, state *registry.State, shard entry.ShardName) (isReported, hasUnreachableNode bool) {
 	definition, _ := state.GetShard(shard)
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
@@ -49,7 +48,7 @@ func findQuarantine(ctx context.Context, c *client.Client, state *registry.State
 	return isReported, hasUnreachableNode
 }
 
-func fetchShardStatus(ctx context.Context, c *client.Client, node entry.Node, shard entry.ShardName) (*api.GetStatusResponse, error) {
+func fetchShardStatus(ctx context.Context, c *Client, node entry.Node, shard entry.ShardName) (*api.GetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, formerReplicaTimeout)
 	defer cancel()
 	endpoint, err := c.GetEndpoint(ctx, shard.GetCountry(), node.Name)
@@ -61,8 +60,8 @@ func fetchShardStatus(ctx context.Context, c *client.Client, node entry.Node, sh
 
 // addAbandonedKeys adds those of keys that have no event to plan, if a recovery of its shard has given up the
 // records of a node that is still registered. That node may be down, so nothing shows which keys it has.
-func addAbandonedKeys(ctx context.Context, c *client.Client, plan *ShardPlan, keys []string, hasAllTargets bool) error {
-	unmatchedKeys := ListUnmatchedKeys(keys, []ShardPlan{*plan})
+func addAbandonedKeys(ctx context.Context, c *Client, plan *ErasurePlan, keys []string, hasAllTargets bool) error {
+	unmatchedKeys := ListUnmatchedKeys(keys, []ErasurePlan{*plan})
 	if len(unmatchedKeys) == 0 {
 		return nil
 	}
@@ -75,7 +74,7 @@ func addAbandonedKeys(ctx context.Context, c *client.Client, plan *ShardPlan, ke
 		return isFound
 	}
 	hasEpoch := false
-	for record, err := range c.FindRecords(ctx, plan.Shard, client.Query{Kind: entry.KindEpoch, To: plan.Position}) {
+	for record, err := range c.FindRecords(ctx, plan.Shard, Query{Kind: entry.KindEpoch, To: plan.Position}) {
 		if err != nil {
 			return err
 		}

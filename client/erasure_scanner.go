@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"cmp"
@@ -6,24 +6,23 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 )
 
-// scanner reads the records that an erasure touches, and fills in its matches and copies.
-type scanner struct {
-	logClient    *client.Client
+// erasureScanner reads the records that an erasure touches, and fills in its matches and copies.
+type erasureScanner struct {
+	logClient    *Client
 	shard        entry.ShardName
 	lastPosition uint64
 	// keys are the erased ones of spellings, in ascending order of key hash.
 	spellings spellingList
 	keys      []hashedKey
-	// checksLinks sets Match.mayHaveLink.
+	// checksLinks sets ErasureMatch.mayHaveLink.
 	checksLinks bool
 	// matches has the targets with an event, and matchIndexes the index of each.
-	matches      []Match
+	matches      []ErasureMatch
 	matchIndexes map[entry.Target]int
 	// erasedContent holds the covered EPCIS events.
 	erasedContent epcis.EventSet
@@ -39,14 +38,14 @@ type copyCandidate struct {
 	stored epcis.StoredCopy
 }
 
-func newScanner(ctx context.Context, c *client.Client, shard entry.ShardName) (*scanner, error) {
+func newErasureScanner(ctx context.Context, c *Client, shard entry.ShardName) (*erasureScanner, error) {
 	head, err := c.GetConfirmedHead(ctx, shard, 0)
-	return &scanner{logClient: c, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
+	return &erasureScanner{logClient: c, shard: shard, lastPosition: head.Size, matchIndexes: map[entry.Target]int{}, erasedContent: epcis.EventSet{}}, err
 }
 
 // scanPositions reads the records at positions, which ascend. A large EPCIS event spans several
 // entries, so it also reads the neighbors of each record with erased content.
-func (s *scanner) scanPositions(ctx context.Context, positions []uint64) error {
+func (s *erasureScanner) scanPositions(ctx context.Context, positions []uint64) error {
 	listed, isQueued := positions, map[uint64]bool{0: true, s.lastPosition + 1: true}
 	// parts has the records with erased content.
 	parts := map[uint64]eventPart{}
@@ -100,7 +99,7 @@ func (p eventPart) isLinkedTo(next eventPart) bool {
 }
 
 // countCoveredEvents adds the covered events of record to their matches, and returns the indexes of the others.
-func (s *scanner) countCoveredEvents(record *client.Record) (remainingIndexes []int) {
+func (s *erasureScanner) countCoveredEvents(record *Record) (remainingIndexes []int) {
 	for index := range record.Entry.Events {
 		event := &record.Entry.Events[index]
 		if match := s.findMatch(entry.Target{KeyHash: event.KeyHash, Position: record.Position, Index: index}); match != nil {
@@ -114,7 +113,7 @@ func (s *scanner) countCoveredEvents(record *client.Record) (remainingIndexes []
 
 // addCopies reports whether record has the content of an EPCIS event that is erased. Writers reuse eventIDs
 // by mistake, so an event with one counts only if isLinked: record has a target, or continues or repeats such a record.
-func (s *scanner) addCopies(record *client.Record, size epcis.EntrySize, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
+func (s *erasureScanner) addCopies(record *Record, size epcis.EntrySize, remainingIndexes []int, isLinked bool) (hasErasedContent bool) {
 	for index, event := range record.Entry.Events {
 		if content, isEPCIS := epcis.ParseSharedContent(event.Payload); isEPCIS && (isLinked || !content.HasEventID) && s.erasedContent.Contains(content) {
 			hasErasedContent = true
@@ -133,7 +132,7 @@ func (s *scanner) addCopies(record *client.Record, size epcis.EntrySize, remaini
 
 // listCopies returns the candidates that stay, and that are of the same event as a covered one, in the order of the log.
 // possibleCopies are those that may also be of another event.
-func (s *scanner) listCopies() (copies, possibleCopies []RemainingCopy) {
+func (s *erasureScanner) listCopies() (copies, possibleCopies []RemainingCopy) {
 	type eventIdentity struct {
 		content epcis.SharedContent
 		objects epcis.ObjectsID
@@ -165,7 +164,7 @@ func (s *scanner) listCopies() (copies, possibleCopies []RemainingCopy) {
 }
 
 // findMatch returns the match that covers event, which is valid until the next call. It adds that of an erased key if necessary.
-func (s *scanner) findMatch(event entry.Target) *Match {
+func (s *erasureScanner) findMatch(event entry.Target) *ErasureMatch {
 	target := event
 	if len(s.keys) > 0 {
 		target = entry.Target{KeyHash: event.KeyHash}
@@ -177,14 +176,14 @@ func (s *scanner) findMatch(event entry.Target) *Match {
 			return nil
 		}
 		id := s.keys[keyIndex].id
-		matchIndex, s.matches = len(s.matches), append(s.matches, Match{Key: string(s.spellings.getSpelling(id)), id: id, target: target, holdScope: allHolds, isPlain: true})
+		matchIndex, s.matches = len(s.matches), append(s.matches, ErasureMatch{Key: string(s.spellings.getSpelling(id)), id: id, target: target, holdScope: allHolds, isPlain: true})
 		s.matchIndexes[target] = matchIndex
 	}
 	return &s.matches[matchIndex]
 }
 
-func (s *scanner) buildPlan() ShardPlan {
-	plan := ShardPlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Position: s.lastPosition}
+func (s *erasureScanner) buildPlan() ErasurePlan {
+	plan := ErasurePlan{Targets: make([]entry.Target, 0, len(s.matches)), Matches: s.matches, Position: s.lastPosition}
 	plan.Copies, plan.PossibleCopies = s.listCopies()
 	for index := range s.matches {
 		plan.Targets = append(plan.Targets, s.matches[index].target)
@@ -192,7 +191,7 @@ func (s *scanner) buildPlan() ShardPlan {
 	return plan
 }
 
-func (s *scanner) countEvent(match *Match, event *rules.Event) {
+func (s *erasureScanner) countEvent(match *ErasureMatch, event *rules.Event) {
 	match.isPlain = match.isPlain && !mayHaveHolds(event)
 	if match.mayHaveLink = s.checksLinks && (match.mayHaveLink || mayHaveLink(event)); event.IsErased {
 		match.ErasedCount++

@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 )
@@ -33,14 +32,14 @@ func (r RemovableHolds) validateTypes() error {
 
 // checkPermission fails with entry.CodePermissionDenied if shard has the hold rule, and the key of c could not release one of the holds there.
 // The replicas cannot tell which holds a tombstone removes, so only this check applies the rule to an erasure.
-func (r RemovableHolds) checkPermission(ctx context.Context, c *client.Client, shard entry.ShardName) error {
+func (r RemovableHolds) checkPermission(ctx context.Context, c *Client, shard entry.ShardName) error {
 	releaseTypes := make([]string, len(r))
 	for index, eventType := range r {
 		// AllHolds gives the empty name, whose release type is a prefix of every other.
 		name, _ := holdtype.ParseType(eventType)
 		releaseTypes[index] = holdtype.FormatReleaseType(name)
 	}
-	denied, err := client.FindDeniedRelease(ctx, c, shard, releaseTypes)
+	denied, err := FindDeniedRelease(ctx, c, shard, releaseTypes)
 	if denied == "" {
 		return err
 	}
@@ -50,7 +49,7 @@ func (r RemovableHolds) checkPermission(ctx context.Context, c *client.Client, s
 func (r RemovableHolds) hasAll() bool { return slices.Contains(r, AllHolds) }
 
 // checkHolds fails with entry.CodeUnsafeChange unless r covers holds. If the search for them has failed, only AllHolds covers them.
-func (r RemovableHolds) checkHolds(holds []Hold, searchErr error) error {
+func (r RemovableHolds) checkHolds(holds []ErasedHold, searchErr error) error {
 	if r.hasAll() {
 		return nil
 	}

@@ -1,9 +1,8 @@
-package erasure
+package client
 
 import (
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
@@ -25,7 +24,7 @@ func checkNotAliasKey(key string) error {
 }
 
 // checkNotAlias is checkNotAliasKey for the event at index of record.
-func checkNotAlias(shardID entry.Hash, record *client.Record, index int) error {
+func checkNotAlias(shardID entry.Hash, record *Record, index int) error {
 	if event := &record.Entry.Events[index]; record.Rejected == nil && spelling.IsAlias(shardID, event) {
 		return entry.Errorf(entry.CodeUnsafeChange, "event %d at position %d is an alias, by which readers find the events of key %q; erase that whole key, which includes the alias", index, record.Position, event.Payload)
 	}

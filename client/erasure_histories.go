@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
@@ -27,19 +26,19 @@ type historyReducer interface {
 	EraseKey(position uint64)
 }
 
-// shardReader reads the proved histories of one shard up to position. An erasure needs no view.
-type shardReader struct {
-	logClient *client.Client
+// holdReader reads the proved histories of one shard up to position. An erasure needs no view.
+type holdReader struct {
+	logClient *Client
 	shard     entry.ShardName
 	position  uint64
-	grants    client.GrantCache
+	grants    GrantCache
 	// onTombstone, if set, receives each tombstone of the histories, perhaps repeatedly. Its calls do not overlap.
-	onTombstone func(record *client.Record)
+	onTombstone func(record *Record)
 	mutex       sync.Mutex
 }
 
 // readHistories returns, for each of keyHashes that has an event, a result of newReducer that has received its history.
-func readHistories[Reducer historyReducer](ctx context.Context, r *shardReader, keyHashes []entry.KeyHash, newReducer func() Reducer) (map[entry.KeyHash]Reducer, error) {
+func readHistories[Reducer historyReducer](ctx context.Context, r *holdReader, keyHashes []entry.KeyHash, newReducer func() Reducer) (map[entry.KeyHash]Reducer, error) {
 	source, all := keyreplay.Source{FindKeyRecords: r.findKeyRecords, GetTombstone: r.getTombstone}, map[entry.KeyHash]Reducer{}
 	err := searchInParts(ctx, keyHashes, func(ctx context.Context, part []entry.KeyHash) error {
 		keys, reducers := make(keyreplay.Keys, len(part)), map[entry.KeyHash]Reducer{}
@@ -83,9 +82,9 @@ func searchInParts(ctx context.Context, keyHashes []entry.KeyHash, search func(c
 }
 
 // findPositions returns, in ascending order, the positions from from up to r.position with an event or a target of keyHashes.
-func (r *shardReader) findPositions(ctx context.Context, keyHashes []entry.KeyHash, from uint64) (positions []uint64, _ error) {
+func (r *holdReader) findPositions(ctx context.Context, keyHashes []entry.KeyHash, from uint64) (positions []uint64, _ error) {
 	err := searchInParts(ctx, keyHashes, func(ctx context.Context, part []entry.KeyHash) error {
-		for list, err := range r.logClient.FindPositions(ctx, r.shard, client.Query{KeyHashes: part, From: from, To: r.position}) {
+		for list, err := range r.logClient.FindPositions(ctx, r.shard, Query{KeyHashes: part, From: from, To: r.position}) {
 			if err != nil {
 				return err
 			}
@@ -99,9 +98,9 @@ func (r *shardReader) findPositions(ctx context.Context, keyHashes []entry.KeyHa
 	return slices.Compact(positions), err
 }
 
-func (r *shardReader) findKeyRecords(ctx context.Context, keys keyreplay.Keys, to uint64) iter.Seq2[*client.Record, error] {
-	return func(yield func(*client.Record, error) bool) {
-		records := r.logClient.FindRecords(ctx, r.shard, client.Query{KeyHashes: slices.Collect(maps.Keys(keys)), To: to})
+func (r *holdReader) findKeyRecords(ctx context.Context, keys keyreplay.Keys, to uint64) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		records := r.logClient.FindRecords(ctx, r.shard, Query{KeyHashes: slices.Collect(maps.Keys(keys)), To: to})
 		for record, err := range r.grants.DescribeRecords(ctx, r.logClient, r.shard, records) {
 			if err == nil && record.Entry.Tombstone != nil && r.onTombstone != nil {
 				r.mutex.Lock()
@@ -115,7 +114,7 @@ func (r *shardReader) findKeyRecords(ctx context.Context, keys keyreplay.Keys, t
 	}
 }
 
-func (r *shardReader) getTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
+func (r *holdReader) getTombstone(ctx context.Context, position uint64) (*entry.Tombstone, error) {
 	tombstones, err := r.logClient.GetTombstones(ctx, r.shard, []uint64{position}, r.position)
 	if err != nil {
 		return nil, err

@@ -1,17 +1,4 @@
-// Package erasure plans and appends erasures. docs/reference/erasure.md has the rules for users.
-//
-// [Plan] reads each shard at one position, and [Append] appends the links and then the tombstones.
-//
-// Invariants:
-//  1. No target covers an event after the plan's position. The outcome therefore equals an erasure at that position,
-//     whatever is appended meanwhile, and nothing is checked twice. Before feature level 5 has bounded targets, the
-//     tombstone of a whole key has the condition that the key has no later event.
-//  2. An erasure with links changes no holder, container or hold. Its links precede its tombstones, under one grant.
-//  3. An erasure without links is refused if `get` shows a hold that it can remove, unless the request names that hold.
-//  4. No link outlasts the erasure without links of its event. A plan targets the links that exist, and Append those
-//     that a concurrent erasure has added.
-//  5. A link has no effect before its tombstone, so an interrupted erasure can be repeated.
-package erasure
+package client
 
 import (
 	"cmp"
@@ -21,14 +8,27 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/spelling"
 )
 
-// Request is an erasure of whole keys or of single events.
-type Request struct {
+// The files erasure_*.go plan and append erasures. docs/reference/erasure.md has the rules for users.
+//
+// PlanErasureRequest reads each shard at one position, and AppendErasures appends the links and then the tombstones.
+//
+// Invariants:
+//  1. No target covers an event after the plan's position. The outcome therefore equals an erasure at that position,
+//     whatever is appended meanwhile, and nothing is checked twice. Before feature level 5 has bounded targets, the
+//     tombstone of a whole key has the condition that the key has no later event.
+//  2. An erasure with links changes no holder, container or hold. Its links precede its tombstones, under one grant.
+//  3. An erasure without links is refused if `get` shows a hold that it can remove, unless the request names that hold.
+//  4. No link outlasts the erasure without links of its event. A plan targets the links that exist, and AppendErasures those
+//     that a concurrent erasure has added.
+//  5. A link has no effect before its tombstone, so an interrupted erasure can be repeated.
+
+// ErasureRequest is an erasure of whole keys or of single events.
+type ErasureRequest struct {
 	// Shards are the only shards that get tombstones.
 	Shards []entry.ShardName
 	// Keys are erased in each of Shards, in every spelling. It is empty if Events is not.
@@ -41,7 +41,7 @@ type Request struct {
 	// CoversUnmatchedKeys adds targets for the spellings without events.
 	CoversUnmatchedKeys bool
 	Links               LinkMode
-	// IsForRootKeys plans for a proposal with ShardPlan.ListEntries, instead of for Append.
+	// IsForRootKeys plans for a proposal with ErasurePlan.ListEntries, instead of for AppendErasures.
 	IsForRootKeys bool
 }
 
@@ -57,13 +57,13 @@ const (
 	LinksDropped
 )
 
-func (r *Request) needsLinks() bool {
+func (r *ErasureRequest) needsLinks() bool {
 	return r.Links == LinksKept || r.Links == LinksByTarget && len(r.Keys) == 0
 }
 
-// Plan returns one plan for each of r.Shards, for Append. It needs the read permission, and appends nothing. It fails with
+// PlanErasureRequest returns one plan for each of r.Shards, for AppendErasures. It needs the read permission, and appends nothing. It fails with
 // entry.CodeUnsafeChange if r would leave events of its keys in a port's predecessor, or remove a hold that it does not name.
-func Plan(ctx context.Context, c *client.Client, r Request) ([]ShardPlan, error) {
+func (c *Client) PlanErasureRequest(ctx context.Context, r ErasureRequest) ([]ErasurePlan, error) {
 	events, err := groupEvents(r.Events, r.Shards)
 	if err := cmp.Or(err, r.RemovableHolds.validateTypes(), r.checkKeys()); err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func Plan(ctx context.Context, c *client.Client, r Request) ([]ShardPlan, error)
 		}
 	}
 	errs := make([]error, len(r.Shards))
-	plans := client.MapShards(r.Shards, func(shard entry.ShardName) (plan ShardPlan) {
+	plans := MapShards(r.Shards, func(shard entry.ShardName) (plan ErasurePlan) {
 		index := slices.Index(r.Shards, shard)
 		if len(r.Keys) > 0 {
 			plan, errs[index] = planKeys(ctx, c, shard, spellings[index], unlisted[index], r.CoversUnmatchedKeys, r.needsLinks())
@@ -103,7 +103,7 @@ func Plan(ctx context.Context, c *client.Client, r Request) ([]ShardPlan, error)
 		return nil, err
 	}
 	searchErr := addHolds(ctx, c, r.Shards, plans)
-	var holds []Hold
+	var holds []ErasedHold
 	for _, plan := range plans {
 		holds = append(holds, plan.Holds...)
 	}
@@ -114,11 +114,11 @@ func Plan(ctx context.Context, c *client.Client, r Request) ([]ShardPlan, error)
 }
 
 // listSpellings returns, for each of shards, all spellings of keys, the unlisted ones, and why those were not found.
-func listSpellings(ctx context.Context, c *client.Client, shards []entry.ShardName, keys []string) (spellings []spellingList, unlisted [][]string, spellingErrs []error, _ error) {
+func listSpellings(ctx context.Context, c *Client, shards []entry.ShardName, keys []string) (spellings []spellingList, unlisted [][]string, spellingErrs []error, _ error) {
 	// A failed search must not prevent the erasure of the known spellings.
 	spellingErrs = make([]error, len(shards))
-	unlisted = client.MapShards(shards, func(shard entry.ShardName) []string {
-		spellings, err := c.FindUnlistedSpellings(ctx, shard, keys, client.Query{})
+	unlisted = MapShards(shards, func(shard entry.ShardName) []string {
+		spellings, err := c.FindUnlistedSpellings(ctx, shard, keys, Query{})
 		if err != nil {
 			spellingErrs[slices.Index(shards, shard)] = fmt.Errorf("search %s for events under other hosts' Digital Links: %w", shard, err)
 		}
@@ -140,7 +140,7 @@ func listSpellings(ctx context.Context, c *client.Client, shards []entry.ShardNa
 }
 
 // checkKeys fails if a key would erase another object's events. It accepts such a spelling beside one that names that object.
-func (r *Request) checkKeys() error {
+func (r *ErasureRequest) checkKeys() error {
 	var isNamed map[string]bool
 	for _, key := range r.Keys {
 		if err := checkNotAliasKey(key); err != nil {
@@ -165,11 +165,11 @@ func (r *Request) checkKeys() error {
 
 // checkPredecessor fails if a country's shard, which the request does not name, may have events of its keys.
 // An entry names no port, so those may or may not be meant.
-func (r *Request) checkPredecessor(ctx context.Context, c *client.Client, predecessor entry.ShardName, spellings spellingList, spellingErr error) error {
+func (r *ErasureRequest) checkPredecessor(ctx context.Context, c *Client, predecessor entry.ShardName, spellings spellingList, spellingErr error) error {
 	var finding string
 	if plan, err := matchKeys(ctx, c, predecessor, spellings, false); err != nil || spellingErr != nil {
 		finding = fmt.Sprintf("%s, which was not searched (%v), may have events of the keys", predecessor, cmp.Or(err, spellingErr))
-	} else if index := slices.IndexFunc(plan.Matches, func(match Match) bool { return match.EventCount > 0 }); index >= 0 {
+	} else if index := slices.IndexFunc(plan.Matches, func(match ErasureMatch) bool { return match.EventCount > 0 }); index >= 0 {
 		finding = fmt.Sprintf("key %q also has %d events in %s", plan.Matches[index].Key, plan.Matches[index].EventCount, predecessor)
 	} else {
 		return nil
@@ -179,5 +179,5 @@ func (r *Request) checkPredecessor(ctx context.Context, c *client.Client, predec
 		list.WriteString(string(shard) + ",")
 	}
 	return entry.Errorf(entry.CodeUnsafeChange, "%s. That shard takes the events of every port without its own, so they may be other ports'; nothing was erased. "+
-		"Name %s%s to erase them too, or add --port-only (Request.IsPortOnly in Go) to keep them. To choose among them, give lines of 'chainlog history --json' to --from-file", finding, &list, predecessor)
+		"Name %s%s to erase them too, or add --port-only (ErasureRequest.IsPortOnly in Go) to keep them. To choose among them, give lines of 'chainlog history --json' to --from-file", finding, &list, predecessor)
 }

@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 )
@@ -38,42 +37,42 @@ func groupEvents(events []EventReference, shards []entry.ShardName) (map[entry.S
 }
 
 // planEvents plans the erasure of events. If their entries are unavailable, each needs its index and key hash.
-func planEvents(ctx context.Context, c *client.Client, shard entry.ShardName, events []EventReference) (ShardPlan, error) {
+func planEvents(ctx context.Context, c *Client, shard entry.ShardName, events []EventReference) (ErasurePlan, error) {
 	plan, err := matchEvents(ctx, c, shard, events)
 	if code := entry.GetCode(err); code != entry.CodeUnavailable && code != entry.CodeRangeUnavailable && code != entry.CodeTimeout {
 		return plan, err
 	}
-	plan = ShardPlan{SearchErr: err}
+	plan = ErasurePlan{SearchErr: err}
 	for _, event := range events {
 		if event.Index == nil || event.KeyHash == (entry.KeyHash{}) || event.ChainHash != (entry.Hash{}) {
-			return ShardPlan{}, err
+			return ErasurePlan{}, err
 		}
 		plan.Targets = append(plan.Targets, entry.Target{KeyHash: event.KeyHash, Position: event.Position, Index: *event.Index})
 	}
 	return plan, nil
 }
 
-func matchEvents(ctx context.Context, c *client.Client, shard entry.ShardName, events []EventReference) (ShardPlan, error) {
-	s, err := newScanner(ctx, c, shard)
+func matchEvents(ctx context.Context, c *Client, shard entry.ShardName, events []EventReference) (ErasurePlan, error) {
+	s, err := newErasureScanner(ctx, c, shard)
 	if err != nil {
-		return ShardPlan{}, err
+		return ErasurePlan{}, err
 	}
 	shardID, err := c.GetShardID(ctx, shard)
 	if err != nil {
-		return ShardPlan{}, err
+		return ErasurePlan{}, err
 	}
 	s.checksLinks = true
 	eventsByPosition := map[uint64][]EventReference{}
 	for _, event := range events {
 		if event.Position == 0 || event.Position > s.lastPosition {
-			return ShardPlan{}, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, s.lastPosition, event.Position)
+			return ErasurePlan{}, entry.Errorf(entry.CodeNotFound, "shard %s has positions 1 to %d, not %d", shard, s.lastPosition, event.Position)
 		}
 		eventsByPosition[event.Position] = append(eventsByPosition[event.Position], event)
 	}
 	positions := slices.Sorted(maps.Keys(eventsByPosition))
 	for record, err := range c.StreamRecords(ctx, shard, positions) {
 		if err != nil {
-			return ShardPlan{}, err
+			return ErasurePlan{}, err
 		}
 		for _, event := range eventsByPosition[record.Position] {
 			target, err := resolveTarget(event, &record)
@@ -81,10 +80,10 @@ func matchEvents(ctx context.Context, c *client.Client, shard entry.ShardName, e
 				err = checkNotAlias(shardID, &record, target.Index)
 			}
 			if err != nil {
-				return ShardPlan{}, err
+				return ErasurePlan{}, err
 			}
 			if _, isListed := s.matchIndexes[target]; !isListed {
-				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, Match{target: target})
+				s.matchIndexes[target], s.matches = len(s.matches), append(s.matches, ErasureMatch{target: target})
 			}
 		}
 	}
@@ -93,7 +92,7 @@ func matchEvents(ctx context.Context, c *client.Client, shard entry.ShardName, e
 }
 
 // resolveTarget returns the event of record that reference names, if it agrees with all that reference says about it.
-func resolveTarget(reference EventReference, record *client.Record) (entry.Target, error) {
+func resolveTarget(reference EventReference, record *Record) (entry.Target, error) {
 	events, target := record.Entry.Events, entry.Target{Position: record.Position}
 	if reference.Index != nil {
 		target.Index = *reference.Index

@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"context"
@@ -6,16 +6,23 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
 	"github.com/ridgeway-exchange/chainlog/internal/erasureindex"
 )
 
-// CheckProposal repeats the check for holds of Plan for the tombstones of proposal that are not saved, since root keys can take
-// days to sign. Call it just before client.Client.SubmitProposal. It gives a tombstone with an unbounded key the condition of Plan.
-func CheckProposal(ctx context.Context, c *client.Client, proposal *client.Proposal, removable RemovableHolds) error {
+// SubmitCheckedProposal repeats the check for holds of PlanErasureRequest for the tombstones of proposal that are not saved,
+// since root keys can take days to sign. If they pass, it returns the results of submit, which must pass proposal to SubmitProposal.
+func (c *Client) SubmitCheckedProposal(ctx context.Context, proposal *Proposal, removable RemovableHolds, submit func() []Result) ([]Result, error) {
+	if err := checkProposedErasure(ctx, c, proposal, removable); err != nil {
+		return nil, err
+	}
+	return submit(), nil
+}
+
+// checkProposedErasure also gives a tombstone with an unbounded key the condition of PlanErasureRequest.
+func checkProposedErasure(ctx context.Context, c *Client, proposal *Proposal, removable RemovableHolds) error {
 	if err := removable.validateTypes(); err != nil || removable.hasAll() {
 		return err
 	}
@@ -33,7 +40,7 @@ func CheckProposal(ctx context.Context, c *client.Client, proposal *client.Propo
 	return removable.checkHolds(findProposedHolds(ctx, c, shards, tombstones))
 }
 
-func findProposedHolds(ctx context.Context, c *client.Client, shards []entry.ShardName, tombstones map[entry.ShardName][]*entry.Tombstone) (holds []Hold, _ error) {
+func findProposedHolds(ctx context.Context, c *Client, shards []entry.ShardName, tombstones map[entry.ShardName][]*entry.Tombstone) (holds []ErasedHold, _ error) {
 	check, err := newHoldCheck(ctx, c, shards, nil)
 	if err != nil {
 		return nil, err
@@ -93,12 +100,12 @@ func (k *proposedKey) AddEvent(event *rules.Event) {
 	}
 }
 
-func (k *proposedKey) listOwnHolds(shard entry.ShardName, keyHash entry.KeyHash) (holds []Hold) {
+func (k *proposedKey) listOwnHolds(shard entry.ShardName, keyHash entry.KeyHash) (holds []ErasedHold) {
 	state, _ := rules.DecodeState(k.EncodeState()) // It never fails for a state that the reducer wrote.
 	name := fmt.Sprintf("with hash %s", keyHash)
 	for _, hold := range rules.DecodeHolds(state.Holds, name) {
 		hold.Shard = shard
-		holds = append(holds, Hold{hold, name})
+		holds = append(holds, ErasedHold{hold, name})
 	}
 	return holds
 }

@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"bytes"
@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
@@ -73,9 +72,9 @@ func (h *linkHistory) listStaleLinks(keyHash entry.KeyHash, withoutLinks *erasur
 }
 
 // readLinkHistories also adds the targets of the histories' tombstones without links to withoutLinks.
-func readLinkHistories(ctx context.Context, c *client.Client, shard entry.ShardName, position uint64, keyHashes []entry.KeyHash, withoutLinks *erasureindex.Index) (map[entry.KeyHash]*linkHistory, error) {
+func readLinkHistories(ctx context.Context, c *Client, shard entry.ShardName, position uint64, keyHashes []entry.KeyHash, withoutLinks *erasureindex.Index) (map[entry.KeyHash]*linkHistory, error) {
 	isAdded := map[uint64]bool{}
-	reader := &shardReader{logClient: c, shard: shard, position: position, onTombstone: func(record *client.Record) {
+	reader := &holdReader{logClient: c, shard: shard, position: position, onTombstone: func(record *Record) {
 		if tombstone := record.Entry.Tombstone; !tombstone.HasLinks && !isAdded[record.Position] {
 			isAdded[record.Position] = true
 			withoutLinks.AddTargets(record.Position, tombstone.Targets...)
@@ -103,7 +102,7 @@ func isPackingLink(payload []byte) bool {
 }
 
 // planLinks sets p.Links if p has its links. In any case it adds the targets that erase the stale links of its keys.
-func (p *ShardPlan) planLinks(ctx context.Context, c *client.Client, isForRootKeys bool) error {
+func (p *ErasurePlan) planLinks(ctx context.Context, c *Client, isForRootKeys bool) error {
 	matchIndexes := map[entry.KeyHash][]int{}
 	for index, match := range p.Matches {
 		if match.mayHaveLink {
@@ -146,7 +145,7 @@ func newTarget(keyHash entry.KeyHash, address entry.EventAddress) entry.Target {
 }
 
 // addLinks adds the links of the events that the matches at matchIndexes, which have keyHash, cover.
-func (p *ShardPlan) addLinks(keyHash entry.KeyHash, history *linkHistory, matchIndexes []int) error {
+func (p *ErasurePlan) addLinks(keyHash entry.KeyHash, history *linkHistory, matchIndexes []int) error {
 	covered := p.coverEvents(keyHash, history, matchIndexes)
 	// The link of an interrupted erasure serves again, unless this one erases it.
 	coversLink := slices.ContainsFunc(history.links, func(link storedLink) bool {
@@ -159,7 +158,7 @@ func (p *ShardPlan) addLinks(keyHash entry.KeyHash, history *linkHistory, matchI
 			continue
 		}
 		if key := string(history.key); key != epcis.NormalizeIdentifier(key) {
-			return entry.Errorf(entry.CodeNoncanonicalKey, "event %d at position %d of %s needs a link, but replicas no longer accept its key's spelling %q; nothing was erased. Append the event again without the personal data, and add %s",
+			return entry.Errorf(entry.CodeNoncanonicalKey, "event %d at position %d of %s needs a link, but replicas no longer accept its key's spelling %q; nothing was erased. AppendErasures the event again without the personal data, and add %s",
 				address.Index, address.Position, p.Shard, key, noLinksAdvice)
 		}
 		if p.Matches[matchIndexes[0]].LinkCount++; !isStored || coversLink {
@@ -170,7 +169,7 @@ func (p *ShardPlan) addLinks(keyHash entry.KeyHash, history *linkHistory, matchI
 }
 
 // coverEvents returns, in order, the events with a body that the erasure with links covers of one key. It adds the targets that this needs.
-func (p *ShardPlan) coverEvents(keyHash entry.KeyHash, history *linkHistory, matchIndexes []int) (covered []entry.EventAddress) {
+func (p *ErasurePlan) coverEvents(keyHash entry.KeyHash, history *linkHistory, matchIndexes []int) (covered []entry.EventAddress) {
 	if p.Matches[matchIndexes[0]].target.Position == 0 {
 		return history.events
 	}
@@ -191,7 +190,7 @@ func (p *ShardPlan) coverEvents(keyHash entry.KeyHash, history *linkHistory, mat
 }
 
 // findLinkGrant returns the grant under which the key of c signs both links and their tombstones.
-func findLinkGrant(ctx context.Context, c *client.Client, shard entry.ShardName) (uint64, error) {
+func findLinkGrant(ctx context.Context, c *Client, shard entry.ShardName) (uint64, error) {
 	grants, err := c.ListAcceptedGrants(ctx, shard, c.GetSigner().GetPublicKey())
 	// Without a grant, the key is a root key, or the shard names the reason why it has none.
 	if err != nil || len(grants) == 0 {
@@ -207,7 +206,7 @@ func findLinkGrant(ctx context.Context, c *client.Client, shard entry.ShardName)
 }
 
 // listLinkEntries returns the entries of p.Links.
-func (p *ShardPlan) listLinkEntries() (entries []entry.Entry) {
+func (p *ErasurePlan) listLinkEntries() (entries []entry.Entry) {
 	// A small entry delays no other writer's.
 	const maxEntryBytes = 64 << 10
 	sizeBytes := 0
@@ -222,13 +221,13 @@ func (p *ShardPlan) listLinkEntries() (entries []entry.Entry) {
 
 // findConcurrentStaleLinks returns the targets of the links that are stale because another erasure of p's keys ran beside p.
 // ownPositions are those of p's saved entries. Whichever erasure ends later finds both the link and the tombstone without links.
-func (p *ShardPlan) findConcurrentStaleLinks(ctx context.Context, c *client.Client, ownPositions []uint64) (stale []entry.Target, _ error) {
+func (p *ErasurePlan) findConcurrentStaleLinks(ctx context.Context, c *Client, ownPositions []uint64) (stale []entry.Target, _ error) {
 	keyHashes, isPlanned := make([]entry.KeyHash, len(p.Targets)), make(map[entry.KeyHash]bool, len(p.Targets))
 	for index, target := range p.Targets {
 		keyHashes[index], isPlanned[target.KeyHash] = target.KeyHash, true
 	}
 	slices.Sort(ownPositions)
-	reader := &shardReader{logClient: c, shard: p.Shard, position: slices.Max(ownPositions)}
+	reader := &holdReader{logClient: c, shard: p.Shard, position: slices.Max(ownPositions)}
 	positions, err := reader.findPositions(ctx, keyHashes, p.Position+1)
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package erasure
+package client
 
 import (
 	"cmp"
@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ridgeway-exchange/chainlog/client"
-	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
 	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/custody/rules"
@@ -19,17 +17,17 @@ import (
 // keysPerCheck bounds the keys whose rows and containers a check holds in memory.
 const keysPerCheck = 1 << 15
 
-// Hold is an open customs hold that `get` shows for an erased key. Its Key is that key, or a container.
-type Hold struct {
-	custody.Hold
+// ErasedHold is an open customs hold that `get` shows for an erased key. Its Key is that key, or a container.
+type ErasedHold struct {
+	rules.Hold
 	// ErasedKey is normalized.
 	ErasedKey string
 }
 
-func (h Hold) isInherited() bool { return epcis.NormalizeIdentifier(h.Key) != h.ErasedKey }
+func (h ErasedHold) isInherited() bool { return epcis.NormalizeIdentifier(h.Key) != h.ErasedKey }
 
 // String describes the hold for people.
-func (h Hold) String() string {
+func (h ErasedHold) String() string {
 	owner := "key"
 	if h.isInherited() {
 		owner = "container"
@@ -67,16 +65,16 @@ func mayHaveHolds(event *rules.Event) bool {
 
 // holdCheck computes the holds that `get` shows, from the replicas' histories at one position of each shard.
 type holdCheck struct {
-	logClient *client.Client
+	logClient *Client
 	// readers has the named shards first, and then each shard that `get` merges with one of them.
-	readers    []*shardReader
+	readers    []*holdReader
 	namedCount int
 	// queries are the sets of shards whose answers count.
-	queries [][]*shardReader
+	queries [][]*holdReader
 }
 
 // newHoldCheck returns the check of shards. It reads a shard at its confirmed head, unless positions has another position.
-func newHoldCheck(ctx context.Context, c *client.Client, shards []entry.ShardName, positions map[entry.ShardName]uint64) (*holdCheck, error) {
+func newHoldCheck(ctx context.Context, c *Client, shards []entry.ShardName, positions map[entry.ShardName]uint64) (*holdCheck, error) {
 	covered, predecessors := slices.Clone(shards), map[entry.ShardName]bool{}
 	for _, named := range shards {
 		state, err := c.GetCachedRegistry(ctx, named.GetCountry())
@@ -95,9 +93,9 @@ func newHoldCheck(ctx context.Context, c *client.Client, shards []entry.ShardNam
 			}
 		}
 	}
-	check := &holdCheck{logClient: c, readers: make([]*shardReader, len(covered)), namedCount: len(shards)}
-	errs := client.MapShards(covered, func(shard entry.ShardName) error {
-		reader := &shardReader{logClient: c, shard: shard, position: positions[shard]}
+	check := &holdCheck{logClient: c, readers: make([]*holdReader, len(covered)), namedCount: len(shards)}
+	errs := MapShards(covered, func(shard entry.ShardName) error {
+		reader := &holdReader{logClient: c, shard: shard, position: positions[shard]}
 		if check.readers[slices.Index(covered, shard)] = reader; reader.position != 0 {
 			return nil
 		}
@@ -105,11 +103,11 @@ func newHoldCheck(ctx context.Context, c *client.Client, shards []entry.ShardNam
 		reader.position = head.Size
 		return err
 	})
-	check.queries = [][]*shardReader{check.readers}
+	check.queries = [][]*holdReader{check.readers}
 	for _, reader := range check.readers[:len(shards)] {
 		// A hold that one port has released is still open for the others.
 		if predecessors[reader.shard] {
-			check.queries = append(check.queries, []*shardReader{reader})
+			check.queries = append(check.queries, []*holdReader{reader})
 		}
 	}
 	return check, cmp.Or(errs...)
@@ -124,7 +122,7 @@ func appendNew(shards []entry.ShardName, shard entry.ShardName) []entry.ShardNam
 
 // findHolds returns the holds within scopes, which is indexed by normalized key. isPlain has the keys
 // that have no hold or packing in the named shards, and so need an answer only if another shard has a row.
-func (h *holdCheck) findHolds(ctx context.Context, scopes map[string]holdScope, isPlain map[string]bool) (holds []Hold, _ error) {
+func (h *holdCheck) findHolds(ctx context.Context, scopes map[string]holdScope, isPlain map[string]bool) (holds []ErasedHold, _ error) {
 	var keys, plainKeys []string
 	for key := range scopes {
 		if isPlain[key] {
@@ -163,18 +161,18 @@ func (h *holdCheck) findHolds(ctx context.Context, scopes map[string]holdScope, 
 }
 
 // queryHolds is custody.Reader.GetShipment for the holds of many keys. It reads each level of their containers once.
-func (h *holdCheck) queryHolds(ctx context.Context, readers []*shardReader, keys []string) (holds []Hold, _ error) {
+func (h *holdCheck) queryHolds(ctx context.Context, readers []*holdReader, keys []string) (holds []ErasedHold, _ error) {
 	merger := &rules.Merger{FollowsQuantities: true}
 	if err := merger.LoadKeys(keys, func(keys []string) ([]rules.StoredRows, error) { return readRows(ctx, readers, keys) }); err != nil {
 		return nil, err
 	}
-	bounds := map[entry.ShardName]client.Query{}
+	bounds := map[entry.ShardName]Query{}
 	for _, reader := range readers {
-		bounds[reader.shard] = client.Query{To: reader.position}
+		bounds[reader.shard] = Query{To: reader.position}
 	}
 	for _, key := range keys {
 		shipment := merger.GetShipment(key)
-		isChanged, err := merger.ResolveHolds(func(hold custody.Hold, hasAllReleases bool) (custody.Hold, bool, error) {
+		isChanged, err := merger.ResolveHolds(func(hold rules.Hold, hasAllReleases bool) (rules.Hold, bool, error) {
 			return h.logClient.ResolveHold(ctx, bounds, hold, hasAllReleases)
 		})
 		if err != nil {
@@ -183,30 +181,30 @@ func (h *holdCheck) queryHolds(ctx context.Context, readers []*shardReader, keys
 			shipment = merger.GetShipment(key)
 		}
 		for index := 0; shipment != nil && index < len(shipment.Holds); index++ {
-			holds = append(holds, Hold{shipment.Holds[index], key})
+			holds = append(holds, ErasedHold{shipment.Holds[index], key})
 		}
 	}
 	return holds, nil
 }
 
 // readRows returns the rows, with all facts, of every spelling of keys in each of readers.
-func readRows(ctx context.Context, readers []*shardReader, keys []string) ([]rules.StoredRows, error) {
+func readRows(ctx context.Context, readers []*holdReader, keys []string) ([]rules.StoredRows, error) {
 	results, shards := make([]rules.StoredRows, len(readers)), make([]entry.ShardName, len(readers))
 	for index, reader := range readers {
 		shards[index] = reader.shard
 	}
-	return results, cmp.Or(client.MapShards(shards, func(shard entry.ShardName) (err error) {
+	return results, cmp.Or(MapShards(shards, func(shard entry.ShardName) (err error) {
 		index := slices.Index(shards, shard)
 		results[index], err = readers[index].readRows(ctx, keys)
 		return err
 	})...)
 }
 
-func (r *shardReader) readRows(ctx context.Context, keys []string) (rules.StoredRows, error) {
+func (r *holdReader) readRows(ctx context.Context, keys []string) (rules.StoredRows, error) {
 	result := rules.StoredRows{Shard: r.shard}
 	shardID, idErr := r.logClient.GetShardID(ctx, r.shard)
 	hadLevel1, levelErr := r.logClient.MayHaveUnlistedSpellings(ctx, r.shard)
-	spellings, err := r.logClient.FindUnlistedSpellings(ctx, r.shard, keys, client.Query{})
+	spellings, err := r.logClient.FindUnlistedSpellings(ctx, r.shard, keys, Query{})
 	if err := cmp.Or(idErr, levelErr, err); err != nil {
 		return result, err
 	}
@@ -226,7 +224,7 @@ func (r *shardReader) readRows(ctx context.Context, keys []string) (rules.Stored
 }
 
 // addHolds sets the Holds of plans and the OpenHolds of their matches.
-func addHolds(ctx context.Context, c *client.Client, shards []entry.ShardName, plans []ShardPlan) error {
+func addHolds(ctx context.Context, c *Client, shards []entry.ShardName, plans []ErasurePlan) error {
 	positions, scopes, isPlain := map[entry.ShardName]uint64{}, map[string]holdScope{}, map[string]bool{}
 	links := make([][]string, len(plans))
 	for index, plan := range plans {
@@ -249,7 +247,7 @@ func addHolds(ctx context.Context, c *client.Client, shards []entry.ShardName, p
 		return err
 	}
 	holds, err := check.findHolds(ctx, scopes, isPlain)
-	holdsByKey := map[string][]Hold{}
+	holdsByKey := map[string][]ErasedHold{}
 	for _, hold := range holds {
 		holdsByKey[hold.ErasedKey] = append(holdsByKey[hold.ErasedKey], hold)
 	}
