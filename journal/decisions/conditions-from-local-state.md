@@ -65,12 +65,21 @@ On a quiet machine with 32 vCPUs. Median and range of three runs.
 Those callers wait for each receipt, so the confirmation's latency sets their rate. In one run on evicted keys, one Writer got 2,334 conditions a second.
 But 5,000 a second from 100 Writers still overloaded those nodes, with a p50 of 4.4 s. That preceded the filters of local runs.
 
+With those filters and the overlapping confirmations, the same cases ran only on four cores of a loaded machine, which the load generator shared:
+
+| Case, at bf759933 | Result |
+|---|---|
+| Conditions in a split port, three runs | 18,300 to 20,200 a second: 0.54 to 0.80 of that port's rate without a condition, and 1.0 to 1.25 of an unsplit port's with one |
+| Evicted keys, one run | One Writer gets 4,591 a second. 5,000 a second have a p50 of 76 ms. |
+
 `bench --rate 40000 --writers 3200 --keys 360000 --views 8 --view-machines 4 --warmup 2s --duration 10s`, with profiles and without AVX-512. No run had an error or a violation.
 
 | Workload | Nodes' cores | Ack p99, ms | Visible p99 | Read p99 |
 |---|---|---|---|---|
 | Default, at the parent of 30e9868e | 6.0 (5.8 to 6.8) | 15 (15 to 32) | 25 (23 to 71) | 23 (21 to 55) |
 | Production, at 30e9868e, before the change of reads | 8.9 (8.8 to 9.1) | 32 (18 to 40) | 56 (30 to 81) | 90 (56 to 140) |
+
+The change of reads, and the overlap on a slow network, have not been timed.
 
 ## A wrong guess
 

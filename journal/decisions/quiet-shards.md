@@ -132,3 +132,8 @@ In one collapsed run the profile showed no steps, so rounds can still end under 
 registry polls, which short runs include.
 
 [One wait on the append path](append-path.md) replaced the waits that this entry describes.
+
+## Idle replicas
+
+Each replica polled ten times a second for a backfill that it already had. It now waits for a signal. In one pair of runs on a loaded machine, which also differed by other commits,
+three nodes with 400 idle shards took 0.39 cores before and 0.34 afterwards. The rest was not profiled.
