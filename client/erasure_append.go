@@ -121,7 +121,7 @@ func (p *ErasurePlan) appendEntries(ctx context.Context, c *Client) (results []T
 		// The aliases go last, so that a repeated erasure still finds each remaining spelling.
 		_ = appendTombstones(0, p.listLastTombstones()) // The results have the errors.
 	}
-	for index, matches := range slices.Collect(slices.Chunk(p.Matches, entry.MaxTargets)) {
+	for index, matches := range p.splitMatches() {
 		if index < len(results) {
 			results[index].Matches = matches
 			results[index].nameHeldKey()

@@ -49,9 +49,11 @@ const (
 // getHoldScope returns the scope of the erasure of one event without links.
 func getHoldScope(event *rules.Event) holdScope {
 	switch facts, _ := epcis.ParseFacts(event.Key, event.Payload); {
+	case event.Type == entry.LinkType:
+		return getLinkHoldScope(event.Payload)
 	case facts.UnpacksAll:
 		return allHolds
-	case facts.Packing != 0 || event.Type == entry.LinkType && isPackingLink(event.Payload):
+	case facts.Packing != 0:
 		return inheritedHolds
 	}
 	return noHolds

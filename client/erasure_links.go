@@ -25,6 +25,9 @@ type linkHistory struct {
 	// events and links are those with a body.
 	events []entry.EventAddress
 	links  []storedLink
+	// deliveries has the events of each identity, and identities the identity of each.
+	deliveries map[deliveryIdentity][]entry.EventAddress
+	identities map[entry.EventAddress]deliveryIdentity
 }
 
 type storedLink struct {
@@ -47,6 +50,8 @@ func (h *linkHistory) AddEvent(event *rules.Event) {
 			_, isPending := slices.BinarySearchFunc(h.events, original, compareAddresses)
 			h.links = append(h.links, storedLink{address, original, origin, getHoldScope(event), isPending})
 		}
+	} else {
+		h.addDelivery(address, event)
 	}
 	h.events = append(h.events, address)
 }
@@ -60,15 +65,18 @@ func compareAddresses(a, b entry.EventAddress) int {
 
 // listStaleLinks returns the links that keep a part of an event which withoutLinks erases.
 func (h *linkHistory) listStaleLinks(keyHash entry.KeyHash, withoutLinks *erasureindex.Index) (stale []storedLink) {
-	isErased := func(address entry.EventAddress) bool {
-		return withoutLinks.FindTombstone(address.Position, address.Index, keyHash) != 0
-	}
 	for _, link := range h.links {
-		if !isErased(link.address) && (isErased(link.original) || isErased(link.origin)) {
+		if !coversAny(withoutLinks, keyHash, link.address) && coversAny(withoutLinks, keyHash, link.original, link.origin) {
 			stale = append(stale, link)
 		}
 	}
 	return stale
+}
+
+func coversAny(targets *erasureindex.Index, keyHash entry.KeyHash, addresses ...entry.EventAddress) bool {
+	return slices.ContainsFunc(addresses, func(address entry.EventAddress) bool {
+		return targets.FindTombstone(address.Position, address.Index, keyHash) != 0
+	})
 }
 
 // readLinkHistories also adds the targets of the histories' tombstones without links to withoutLinks.
@@ -94,11 +102,19 @@ func mayHaveLink(event *rules.Event) bool {
 	return payload != nil
 }
 
-func isPackingLink(payload []byte) bool {
+// getLinkHoldScope returns the scope of the event that a link stands for.
+func getLinkHoldScope(payload []byte) holdScope {
 	var link struct {
-		Packing any `json:"packing"`
+		Packing *struct {
+			Action string `json:"action"`
+		} `json:"packing"`
 	}
-	return json.Unmarshal(payload, &link) == nil && link.Packing != nil
+	if json.Unmarshal(payload, &link) != nil || link.Packing == nil {
+		return noHolds
+	} else if link.Packing.Action == "empty" {
+		return allHolds
+	}
+	return inheritedHolds
 }
 
 // planLinks sets p.Links if p has its links. In any case it adds the targets that erase the stale links of its keys.
@@ -177,13 +193,19 @@ func (p *ErasurePlan) coverEvents(keyHash entry.KeyHash, history *linkHistory, m
 	for _, index := range matchIndexes {
 		isCovered[entry.EventAddress{Position: p.Matches[index].target.Position, Index: p.Matches[index].target.Index}] = true
 	}
-	// A link cannot carry its event's digest, so it matches the other deliveries and declarations exactly only if they have links too.
 	for _, named := range slices.SortedFunc(maps.Keys(isCovered), compareAddresses) {
-		for _, address := range history.planner.ListMatches(named.Position, named.Index) {
-			if !isCovered[address] {
+		if p.repeatGroups[newTarget(keyHash, named)] != nil {
+			continue
+		}
+		var group []entry.Target
+		for _, address := range history.listRepeats(named) {
+			if group = append(group, newTarget(keyHash, address)); !isCovered[address] {
 				isCovered[address], p.Targets = true, append(p.Targets, newTarget(keyHash, address))
 				p.Repeats = append(p.Repeats, RemainingCopy{string(history.key), address.Position, address.Index})
 			}
+		}
+		if group != nil {
+			p.addRepeatGroup(append(group, newTarget(keyHash, named)))
 		}
 	}
 	return slices.SortedFunc(maps.Keys(isCovered), compareAddresses)

@@ -67,6 +67,8 @@ type ErasurePlan struct {
 	hasLevel5, hasLinks bool
 	removableHolds      RemovableHolds
 	tombstones          []entry.Entry
+	// repeatGroups maps each target that has repeats to all targets of its group, which end with a named one.
+	repeatGroups map[entry.Target][]entry.Target
 	// staleLinks and aliasTargets get tombstones without links, after the others.
 	staleLinks, aliasTargets []entry.Target
 	// linkGrant is the grant of links and tombstones. linkGrantErr is why there is none.
@@ -129,7 +131,7 @@ func (p *ErasurePlan) addTombstones(ctx context.Context, c *Client, r *ErasureRe
 			p.Targets[index].Position, p.Targets[index].Index = p.Position, entry.BoundedIndex
 		}
 	}
-	p.tombstones = entry.NewTombstones(p.Targets)
+	p.tombstones = p.buildTombstones()
 	for _, content := range p.tombstones {
 		if content.Tombstone.HasLinks = p.hasLinks; len(r.Keys) != 0 && !p.hasLevel5 && !r.RemovableHolds.hasAll() {
 			content.Tombstone.Condition = &entry.ErasureCondition{Position: p.Position}

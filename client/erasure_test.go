@@ -263,3 +263,56 @@ func TestUnconfirmedHeadDoesNotProveThatAnEventIsAbsent(t *testing.T) {
 		testutil.RequireCode(f.t, err, entry.CodeNoQuorum)
 	})
 }
+
+func TestLinkOfAnEmptyingIsCheckedLikeItsEvent(t *testing.T) {
+	runFixture(t, func(f *erasureFixture) {
+		f.appendPacking("ADD")
+		position := f.writer.AppendEvent("unloading", "box", `{"type":"AggregationEvent","action":"DELETE","eventTime":"2002-01-01T00:00:00Z","parentID":"box"}`)
+		f.Log.Admin.AppendEvent("customs_hold.vet", "box", "")
+		f.requireRefusal(newEventRequest(client.LinksDropped, position), entry.CodeUnsafeChange)
+		f.runErasure(newEventRequest(client.LinksKept, position))
+		f.requireRefusal(newEventRequest(client.LinksDropped, position), entry.CodeUnsafeChange)
+	})
+}
+
+// prepareErasure returns the proposal of request, with the signatures of the root keys.
+func (f *erasureFixture) prepareErasure(request client.ErasureRequest) *client.Proposal {
+	request.IsForRootKeys = true
+	proposal := &client.Proposal{Entries: testutil.Must(f.admin.Prepare(f.t.Context(), shard, f.planErasure(request)[0].ListEntries()...))}
+	for index := range proposal.Entries {
+		for _, signer := range f.Country.RootSigners {
+			proposal.Entries[index].Entry.Sign(proposal.Entries[index].ShardID, signer)
+		}
+	}
+	return proposal
+}
+
+func TestProposalLeavesNoLinkOfAnEventThatIsErasedWithoutLinks(t *testing.T) {
+	for index := range 8 {
+		runFixture(t, func(f *erasureFixture) {
+			ctx, position := f.t.Context(), f.writer.AppendEvent("receiving", "box", `{"holder":"MARKER"}`)
+			withoutLinks := []client.ErasureRequest{newKeyRequest(client.LinksDropped, "box"), newEventRequest(client.LinksDropped, position)}[index/2%2]
+			requests, isConcurrent := []client.ErasureRequest{newEventRequest(client.LinksKept, position), withoutLinks}, index >= 4
+			proposed, other := requests[index%2], requests[1-index%2]
+			proposal := f.prepareErasure(proposed)
+			if !isConcurrent {
+				f.runErasure(other)
+			}
+			results, err := f.admin.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result {
+				f.runErasure(other)
+				return f.admin.SubmitProposal(ctx, proposal)
+			})
+			if testutil.RequireCode(f.t, err, entry.CodeUnsafeChange); (results != nil) != isConcurrent {
+				f.t.Errorf("results = %v with isConcurrent = %t", results, isConcurrent)
+			}
+			// This is the advice of both errors.
+			proposal = f.prepareErasure(proposed)
+			for range 2 {
+				for _, result := range testutil.Must(f.admin.SubmitCheckedProposal(ctx, proposal, nil, func() []client.Result { return f.admin.SubmitProposal(ctx, proposal) })) {
+					testutil.RequireNoError(f.t, result.Err)
+				}
+			}
+			f.requireCopyCount("MARKER", 0)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,9 +32,9 @@ of 'chainlog erase' again.`,
 			if err != nil {
 				return err
 			}
-			results, err := logClient.SubmitCheckedProposal(command.Context(), proposal, removableHolds, func() []client.Result { return logClient.SubmitProposal(command.Context(), proposal) })
-			if err != nil {
-				return err
+			results, checkErr := logClient.SubmitCheckedProposal(command.Context(), proposal, removableHolds, func() []client.Result { return logClient.SubmitProposal(command.Context(), proposal) })
+			if checkErr != nil && results == nil {
+				return checkErr
 			}
 			var tally resultTally
 			var tombstones []client.Result
@@ -46,7 +47,7 @@ of 'chainlog erase' again.`,
 			if entry.GetCode(tally.cause) == entry.CodeSequenceConflict {
 				return tally.getError("Another proposal has taken the stream; prepare the refused entries again.")
 			}
-			if err := tally.getError("Once the cause is fixed, submit the file again."); err != nil {
+			if err := errors.Join(tally.getError("Once the cause is fixed, submit the file again."), checkErr); err != nil {
 				return err
 			}
 			if err := app.checkProposalScope(command.Context(), proposal.Scope); err != nil {
