@@ -45,3 +45,12 @@ func TestErasureOfABusyContainerEndsALinkThatOnlyItsChildHas(t *testing.T) {
 	cluster.MustRun(formatEvent("tote", "scanned"), "append", "nl/rtm")
 	testutil.RequireNoError(t, eraseBusyContainer(t, cluster))
 }
+
+func TestErasureOfAContainerWhoseFirstEventFollowsThePlanEndsItsLinks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+	_, childCopy := formatPackingCopies("tote", "box")
+	cluster.MustRun(childCopy, "append", "nl/rtm")
+	// At the plan's position the shard has no event of the container, as in TestErasedContainerHasNoContentInAShardWithoutItsEvents.
+	testutil.ExpectFailure(t, "the erased container keeps its contents", eraseBusyContainer(t, cluster))
+}

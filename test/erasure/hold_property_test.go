@@ -237,8 +237,68 @@ func TestNoAcceptedErasureChangesAHoldThatIsNotNamed(t *testing.T) {
 	// The check refuses for any hold that get shows, so also some erasures that change nothing.
 	acceptedCount, neededCount, needlessCount := counts[[2]bool{false, false}], counts[[2]bool{true, true}], counts[[2]bool{true, false}]
 	t.Logf("%d accepted, %d refusals that kept a hold, %d others", acceptedCount, neededCount, needlessCount)
-	if acceptedCount < scenarioCount || neededCount < scenarioCount/4 {
+	if acceptedCount < scenarioCount || neededCount < scenarioCount/4 || needlessCount > neededCount {
 		t.Errorf("%d erasures were accepted, and %d of %d refused ones changed a hold", acceptedCount, neededCount, neededCount+needlessCount)
+	}
+}
+
+// eraseTwoRandomTargets plans two random erasures, and only then saves both. It reports whether the check has accepted two beside a hold.
+func (s *holdScenario) eraseTwoRandomTargets(v *view.View, shards []entry.ShardName) bool {
+	var plans []client.ErasurePlan
+	ctx, acceptedCount, mayAddHolds := s.t.Context(), 0, len(shards) > 1
+	for attempt := 0; attempt < 6 && acceptedCount < 2; attempt++ {
+		request := s.drawRequest(shards)
+		request.RemovableHolds = nil
+		if accepted, err := v.GetClient().PlanErasureRequest(ctx, request); err == nil {
+			plans, acceptedCount, mayAddHolds = append(plans, accepted...), acceptedCount+1, mayAddHolds || request.Links == client.LinksDropped
+		} else {
+			testutil.RequireCode(s.t, err, entry.CodeUnsafeChange)
+			s.steps[len(s.steps)-1] += " (refused)"
+		}
+	}
+	before := s.listHolds(v, shards)
+	for _, index := range s.random.Perm(len(plans)) {
+		for _, result := range v.GetClient().AppendErasure(ctx, &plans[index]) {
+			testutil.RequireNoError(s.t, errors.Join(result.Err, result.CheckErr))
+		}
+	}
+	after := s.listHolds(v, shards)
+	// As for one erasure, only those with links in one shard are certain to add no hold.
+	maps.DeleteFunc(after, func(description, _ string) bool { return mayAddHolds && before[description] == "" })
+	if !maps.Equal(before, after) {
+		s.t.Errorf("two accepted erasures changed the holds from\n%v to\n%v, after\n%s", before, after, strings.Join(s.steps, "\n"))
+	}
+	return acceptedCount == 2 && len(before) != 0
+}
+
+func TestNoTwoAcceptedErasuresChangeAHoldTogether(t *testing.T) {
+	t.Parallel()
+	const seed, scenarioCount = 1, 60
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1}), t.Context()
+	scenarios := make([]*holdScenario, scenarioCount)
+	for index := range scenarios {
+		scenarios[index] = newHoldScenario(t, seed, index)
+	}
+	var shards []entry.ShardName
+	for _, shard := range []entry.ShardName{countryShard, portShard} {
+		if shards = append(shards, shard); shard == portShard {
+			cluster.MustRun("", "shard", "create", string(shard))
+			testutil.Must(cluster.Client.GetRegistry(ctx, "nl"))
+		}
+		v := testutil.Must(view.Open(ctx, cluster.Client, custody.NewDefinition(), shards, view.Options{Logger: slog.New(slog.DiscardHandler), ReadTimeout: 5 * time.Minute}))
+		t.Cleanup(func() { _ = v.Close() })
+		writer, pairCount := cluster.Client.NewWriter(shard, client.WriterOptions{}), 0
+		t.Cleanup(writer.Close)
+		for _, s := range scenarios {
+			s.appendEvents(writer, shard, 1+s.random.IntN(4))
+			testutil.Must(writer.Append(ctx, entry.Event{Type: holdTypes[len(shards)-1], Key: []byte(s.keys[0])}))
+			if s.eraseTwoRandomTargets(v, shards) {
+				pairCount++
+			}
+		}
+		if pairCount < scenarioCount/2 {
+			t.Errorf("%d pairs of erasures were accepted beside a hold in %v, expected %d or more", pairCount, shards, scenarioCount/2)
+		}
 	}
 }
 

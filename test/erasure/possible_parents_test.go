@@ -41,6 +41,29 @@ func TestEraserNeedsReadInEachShardThatGetMerges(t *testing.T) {
 	}
 }
 
+func TestProposalIsRefusedForTheHoldOfAContainerWhoseEventsAreErased(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(formatPacking("pallet", "box"), "append", "nl/rtm")
+	cluster.MustRun("", "erase", "nl/rtm", "--position", formatPosition(listRecords(t, cluster, client.Query{Key: []byte("box")})[0].Position))
+	path := filepath.Join(t.TempDir(), "erasure.json")
+	cluster.MustRun("", "erase", "nl/rtm", "--port-only", "--key", "box", "--prepare", path)
+	for _, keyPath := range cluster.RootKeyPaths {
+		cluster.MustRun("", "sign", path, "--key-file", keyPath)
+	}
+	cluster.MustRun(formatEvent("box", "customs_hold.vet"), "append", "nl")
+	if result := cluster.Run("", "erase", "nl/rtm", "--port-only", "--key", "box"); result.ExitCode != 3 || !hasVetHold(cluster, "pallet") {
+		t.Fatalf("expected a refusal, and the container's hold on its content: %s", result)
+	}
+	var err error
+	if result := cluster.Run("", "submit", path); !hasVetHold(cluster, "pallet") {
+		err = fmt.Errorf("the content has lost the hold: %s", result)
+	}
+	// The proposal and the port have only the key's hash, which differs in the country's shard.
+	testutil.ExpectFailure(t, "has lost the hold", err)
+}
+
 func TestErasedContainerHasNoContentInAShardWithoutItsEvents(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{countryShard}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1})
