@@ -232,7 +232,7 @@ func (w *Writer) markStalled(connection *appendConnection, kind stallKind, now t
 
 // scaleTimeout lengthens timeout for the Writer's latency and its recent changes of replica. The caller holds the mutex.
 func (w *Writer) scaleTimeout(timeout time.Duration, now time.Time) time.Duration {
-	return w.selector.scaleTimeout(max(timeout, 2*w.pipeline.typicalLatency.value), now)
+	return w.selector.scaleTimeout(max(timeout, 2*w.typicalLatency.value), now)
 }
 
 // checkConnection pings a silent replica, and leaves one that has failed. One that answers pings is

@@ -93,10 +93,9 @@ type pipeline struct {
 	firstSequence uint64
 	sendIndex     int
 
-	inFlightCount  int
-	window         window
-	typicalLatency latencyEstimate
-	hasFailed      bool
+	inFlightCount int
+	window        window
+	hasFailed     bool
 	// isDraining is set while the Writer waits for the attempts in flight, to change its connection.
 	isDraining bool
 	// isStalled is set while those attempts are overdue, and no other connection is open.
@@ -148,7 +147,7 @@ func (p *pipeline) getNextAction() action {
 		return actionSend
 	case len(p.waiting) == 0 || len(p.numbered) > 0 && p.isTurnOver():
 		return actionWait
-	case p.inFlightCount > 0 && len(p.waiting) < congestedBatchEntries && p.typicalLatency.value-p.window.minLatency > congestionDelay:
+	case p.inFlightCount > 0 && len(p.waiting) < congestedBatchEntries && p.window.isCongested():
 		return actionWait
 	case p.needsResolution(p.waiting[0]) && p.isInCountry && len(p.numbered) > 0:
 		return actionWait

@@ -269,20 +269,17 @@ func TestCongestedPipelineHoldsEntriesUntilAReceiptOrAFullBatch(t *testing.T) {
 		}
 	}
 	saveEntry := func(latency time.Duration) {
-		p.typicalLatency.addSample(latency, now.Add(latency))
 		p.handleResult(now.Add(latency), p.firstSequence, Result{Outcome: Saved})
 		p.takeCompleted()
 	}
-	// Neither a long round trip nor one late receipt is congestion.
-	pushEntries(4, actionSend)
-	p.takeBatch(now, nil, 4, 1)
+	// A long round trip alone is not congestion.
+	pushEntries(3, actionSend)
+	p.takeBatch(now, nil, 3, 1)
 	saveEntry(time.Second)
 	pushEntries(1, actionSend)
 	saveEntry(time.Second + 2*congestionDelay)
-	pushEntries(0, actionSend)
-	saveEntry(time.Second + 2*latencyGrowthRatio*congestionDelay)
 	pushEntries(0, actionWait)
-	saveEntry(time.Second + 2*latencyGrowthRatio*congestionDelay)
+	saveEntry(time.Second + 2*congestionDelay)
 	pushEntries(0, actionSend)
 	p.takeBatch(now, nil, 1, 1)
 	pushEntries(congestedBatchEntries-1, actionWait)

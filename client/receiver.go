@@ -126,7 +126,7 @@ func (w *Writer) handleResponse(connection *appendConnection, response *api.Appe
 	defer w.startSender()
 	now := time.Now()
 	if len(results) > 0 {
-		w.pipeline.typicalLatency.addSample(w.pipeline.getOldestAttemptAge(now), now)
+		w.typicalLatency.addSample(w.pipeline.getOldestAttemptAge(now), now)
 	}
 	if w.options.Trace {
 		connection.tracer.finishTraces(&w.pipeline, response, results, now)

@@ -19,8 +19,7 @@ const (
 	// Up to twice that is jitter, unless the latency rises maxJitterRises times without returning, as in a queue that grows.
 	queueingShare  = 4
 	maxJitterRises = 3
-	// congestionDelay of queueing in its typical latency, which no single late receipt raises, makes
-	// a Writer with entries in flight hold the next ones until it
+	// congestionDelay of queueing makes a Writer with entries in flight hold the next ones until it
 	// has congestedBatchEntries. Each request costs both sides more than several entries in it do.
 	// Holding doubles the latency of the held entries, so it starts only far past the usual one.
 	congestionDelay       = 100 * time.Millisecond

@@ -78,11 +78,12 @@ type Writer struct {
 	isSending bool
 	isClosed  bool
 	// sendTime is the time at which the latest batch was taken.
-	sendTime   time.Time
-	pipeline   pipeline
-	connection *appendConnection
-	selector   replicaSelector
-	distance   distanceState
+	sendTime       time.Time
+	pipeline       pipeline
+	connection     *appendConnection
+	selector       replicaSelector
+	typicalLatency latencyEstimate
+	distance       distanceState
 	// timer runs handleTimer while there are undelivered entries.
 	timer *time.Timer
 	// acceptedCount-deliveredCount entries of pendingBytes in total occupy the buffer.

@@ -69,7 +69,7 @@ No live append failed. The last two rows precede the restart for resent entries,
 
 ## Jitter counted as a queue
 
-[An allowance for stalls](overload.md) has since replaced the minimum rate below.
+[An allowance for stalls](overload.md) is now an option.
 
 On a saturated machine, one conditional writer of `TestCheckerCatchesTwoSavesWithOneCondition` saved nothing for two minutes, while its replica reported an overload at 133 events/s.
 The window's formula gives such a rate. If a cause other than the queue makes the delay D exceed `baseDelay + target/2`, the rate settles at `reservedBytes / (D - baseDelay - target/2)`:

@@ -18,9 +18,8 @@ Three nodes on one core committed 33,000 entries a second for 12 writers, and 10
 | All credits together are half a second of the replica's rate, and a turn is a whole credit. | `computeRoundShare` |
 | A source passes the backlogs only while it has had no more than they. Turns are ordered by start-time fair queueing, so a busy live writer waits for no round of uploads. | `isInteractive`, `insertBacklog` |
 | An entry is refused after 2 s, not 1, so that the credits of a rate that has just fallen cause no resends. | `maxQueueDelay` |
-| A Writer holds entries back for a larger request only if its typical latency shows a queue, and not after one late receipt. | `pipeline.getNextAction` |
 
-The minimum rate of 1 MiB/s and its two constants are gone.
+[Full links](#full-links-put-the-allowance-behind-a-switch) later made the first rule a switch, and narrowed the third.
 
 Each row adds to the previous ones. Figures are thousands of receipts a second during an overload of 6 s by 600 writers, in single runs on a busy machine, without the first second.
 
@@ -98,3 +97,26 @@ With 60 seeds, `TestVerdictsFollowTheMachines` still fails 5 of 1,200 runs. One 
 | After a slow sync of a term, a replica waits as long before it campaigns | 4, with a longer worst case |
 | Both | 14 |
 | A vote for an earlier term extends the campaign | 8; with the wait, 4 |
+
+## Full links put the allowance behind a switch
+
+The simulation's links drop no packets. On real links of 100 Mbit/s, with 1,000 live writers at 12,000 events/s beside 20 uploaders, b37923e6 was much worse than the code before it.
+Each row is one run of 14 s on a heavily loaded machine. Figures are the live writers' p50 and p99 in ms, in the upload's last four seconds and the three after it.
+
+| Design | During | After |
+|---|---|---|
+| Before | 58, 127 | 53, 105 |
+| b37923e6 | 624, 8,613 | 2,627, 7,601 |
+| Without the allowance | 8,886, 14,651 | 10,069, 12,929 |
+| With the allowance; shares apply only while interactive sources wait | 707, 2,046 | 729, 1,497 |
+| That, less a standing queue above 40 ms | 252, 3,480 | 268, 4,610 |
+| That rule for shares, and the commit rate as the only proof of the capacity | 501, 1,363 | 729, 4,198 |
+| That rule for shares, without the allowance. Now the default | 196, 551 | 135, 277 |
+
+There were two faults. A follower's backlogs got little because of the leader's queue, so its live writers exceeded their share, joined the backlogs and never left them.
+And the allowance lengthened the links' queues until a follower was left out, after which two nodes' links carried everything. Packet loss probably counted as stalls; that was not isolated.
+
+`tolerate_stalls` enables the allowance. A signal that links cannot cause, such as each node's report of its own timer lateness, could make it safe by default, and was not built.
+The narrower rule for shares lets some of 1,500 writers of one replica starve in the model, which is an expected failure.
+
+The Writer's rule for larger requests briefly followed its typical latency, so that one late receipt held nothing back. With a saturated load generator, three noisy runs had a p99 of 1.9 to 4.4 s against 0.5 to 5.7, so that was reverted.

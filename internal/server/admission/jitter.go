@@ -7,8 +7,8 @@ import "time"
 // bytes committed meanwhile do not explain. No smaller window shortens a stall, and a window that does not cover it
 // leaves the log idle afterwards, so all windows of a node allow for its recurring stalls.
 //
-// A longer queue or a larger batch is no stall, so the estimate does not grow with the windows that it sizes.
-// journal/decisions/overload.md has the estimates that did.
+// A longer queue or a larger batch is no stall, but the packet loss of a full link is. The allowance then grows with the
+// windows that it sizes, so it needs Node.ToleratesStalls (journal/decisions/overload.md).
 const (
 	// The estimate is the second longest stall of the current and jitterIntervalCount earlier intervals, so that a single
 	// stall or an election does not count. An interval is a nodeInterval with at least minJitterSampleCount delays.

@@ -33,6 +33,9 @@ func ComputeCost(byteCount, eventCount int) int64 {
 
 // Node is the state that the queues of one node share. The zero value is ready, and safe for concurrent use.
 type Node struct {
+	// ToleratesStalls enables the allowance of jitter.go. It must be set before the first use.
+	ToleratesStalls bool
+
 	// committedBytes counts all applied entries.
 	committedBytes atomic.Int64
 
@@ -94,6 +97,9 @@ func (n *Node) recordDelay(now time.Time, isDelayed bool) {
 
 // measureJitter takes the batch with ticket, which was applied at now, and returns the allowance for jitter.
 func (n *Node) measureJitter(now time.Time, ticket Ticket, baseDelay time.Duration) time.Duration {
+	if !n.ToleratesStalls {
+		return 0
+	}
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	n.jitterMeter.recordSample(now, ticket, baseDelay)
@@ -101,14 +107,17 @@ func (n *Node) measureJitter(now time.Time, ticket Ticket, baseDelay time.Durati
 }
 
 // recordBacklog counts a backlogged shard, which last called it at previousTime. It returns that shard's
-// equal share of the node's reserved bytes.
-func (n *Node) recordBacklog(now, previousTime time.Time) int64 {
+// equal share of the node's reserved bytes. The shard's rate settles at that share divided by excessDelay.
+func (n *Node) recordBacklog(now, previousTime time.Time, excessDelay time.Duration) int64 {
 	n.lockAt(now)
 	defer n.mutex.Unlock()
 	if previousTime.Before(n.intervalStart) {
 		n.current.backloggedShardCount++
 	}
 	reservedBytes := max(n.commitRate*(reservedDelay+n.jitterMeter.computeAllowance()/reservedJitterRatio).Seconds(), minReservedBytes)
+	if n.commitRate < minBytesPerSecond {
+		reservedBytes = max(reservedBytes, minBytesPerSecond*min(excessDelay, maxExcessDelay).Seconds())
+	}
 	return int64(reservedBytes / float64(max(n.current.backloggedShardCount, n.previous.backloggedShardCount, 1)))
 }
 

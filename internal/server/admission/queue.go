@@ -85,10 +85,10 @@ type Queue[T Item] struct {
 	fairBytes int64
 	// turnBytes is what the first backlogged flow has received in its turn.
 	turnBytes int64
-	// admittedAt is the time of the last Admit.
-	admittedAt time.Time
-	applyLag   applyLag
-	usage      usageInterval
+	// admittedAt is the time of the last Admit, and interactiveWaitedAt that of the last at which interactive sources had to wait.
+	admittedAt, interactiveWaitedAt time.Time
+	applyLag                        applyLag
+	usage                           usageInterval
 }
 
 // NewQueue returns the queue of one of node's shards.
@@ -142,8 +142,9 @@ func computeInteractiveBytes(entryBytes int64) int64 {
 func (q *Queue[T]) isInteractive(source *Source[T]) bool {
 	first := source.waiting[0].GetCharge()
 	maxBytes := computeInteractiveBytes(first.Bytes)
-	// In an overload, some writers would otherwise keep their whole rate, at a request for each entry, and starve the rest.
-	isWithinShare := len(q.backlogged) == 0 || source.servedBytes-q.fairBytes < min(maxBytes, q.computeRoundShare())
+	// In an overload by interactive sources, some would keep their whole rate, at a request for each entry, and starve the
+	// rest. Otherwise shares do not apply: this replica's backlogs may get little because of a queue that another replica causes.
+	isWithinShare := len(q.backlogged) == 0 || q.admittedAt.Sub(q.interactiveWaitedAt) > restartTime || source.servedBytes-q.fairBytes < min(maxBytes, q.computeRoundShare())
 	return source.pendingBytes <= maxBytes && (first.IsUrgent || isWithinShare && q.getFlow(first.Grant).interactiveBytes < maxGrantInteractiveBytes)
 }
 
@@ -254,7 +255,11 @@ func (q *Queue[T]) Admit(now time.Time, batch *Batch[T]) {
 	if q.canAdmitBulk() && !batch.isFull() {
 		batch.PacingInterval = min(q.window.baseDelay/maxBatchCount, TargetDelay)
 	}
-	if batch.PacingInterval > 0 || len(q.backlogged) > 0 && !q.canAdmitBulk() || len(q.interactive) > 0 && !q.canAdmitInteractive() {
+	isInteractiveWaiting := len(q.interactive) > 0 && !q.canAdmitInteractive()
+	if isInteractiveWaiting {
+		q.interactiveWaitedAt = now
+	}
+	if batch.PacingInterval > 0 || len(q.backlogged) > 0 && !q.canAdmitBulk() || isInteractiveWaiting {
 		q.usage.recordBacklog(now)
 		q.window.recordBacklog(now)
 	}

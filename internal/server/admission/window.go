@@ -14,6 +14,10 @@ const (
 	reservedJitterRatio = 8
 	// minReservedBytes applies to the backlogged shards of a node together.
 	minReservedBytes = 4 << 10
+	// Below a commit rate of minBytesPerSecond, a node tolerates up to maxExcessDelay beyond the target.
+	// Stalls of a CPU or a disk cause such delays, and no smaller window would shorten them.
+	minBytesPerSecond = 1 << 20
+	maxExcessDelay    = 250 * time.Millisecond
 	// A shard without a backlog for restartTime starts the next with initialWindowBytes, and multiplies
 	// the backlogs' part of that by slowStartGain in each round trip until a queue forms.
 	restartTime        = time.Second
@@ -111,7 +115,7 @@ func (w *window) getLimits() (limitBytes, reservedBytes int64) {
 }
 
 func (w *window) recordBacklog(now time.Time) {
-	w.reservedBytes = w.node.recordBacklog(now, w.backloggedAt)
+	w.reservedBytes = w.node.recordBacklog(now, w.backloggedAt, w.delay-w.baseDelay-w.getTargetDelay()/2)
 	w.backloggedAt = now
 }
 

@@ -63,6 +63,10 @@ type Config struct {
 	// MonitoringAddress is the host:port of the plain HTTP listener for /metrics, /livez and
 	// /readyz. Empty disables the listener.
 	MonitoringAddress string `json:"monitoring_address,omitempty"`
+	// TolerateStalls lets admission queue enough to cover the stalls of machines that lose their CPU, which raises their
+	// throughput in an overload by half. It is off because the packet loss of a full link counts as stalls too, and then delays
+	// live appends by seconds. Set it where links have spare capacity (journal/decisions/overload.md).
+	TolerateStalls bool `json:"tolerate_stalls,omitempty"`
 	// EnableProfiling adds /debug/pprof/ to the monitoring listener. It is off because that
 	// listener has no authentication; enable it to diagnose CPU or memory use.
 	EnableProfiling bool `json:"enable_profiling,omitempty"`
