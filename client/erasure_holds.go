@@ -77,7 +77,7 @@ type holdCheck struct {
 
 // newHoldCheck returns the check of shards. It reads a shard at its confirmed head, unless positions has another position.
 func newHoldCheck(ctx context.Context, c *Client, shards []entry.ShardName, positions map[entry.ShardName]uint64) (*holdCheck, error) {
-	covered, predecessors := slices.Clone(shards), map[entry.ShardName]bool{}
+	covered, predecessors := slices.Clone(shards), map[entry.ShardName]entry.ShardName{}
 	for _, named := range shards {
 		state, err := c.GetCachedRegistry(ctx, named.GetCountry())
 		if err != nil {
@@ -91,7 +91,7 @@ func newHoldCheck(ctx context.Context, c *Client, shards []entry.ShardName, posi
 		}
 		for _, port := range state.ListDataShards() {
 			if predecessor, isFound := state.FindPredecessor(port); isFound && (named == port || named == predecessor) {
-				covered, predecessors[predecessor] = appendNew(appendNew(covered, port), predecessor), true
+				covered, predecessors[port] = appendNew(appendNew(covered, port), predecessor), predecessor
 			}
 		}
 	}
@@ -106,10 +106,12 @@ func newHoldCheck(ctx context.Context, c *Client, shards []entry.ShardName, posi
 		return err
 	})
 	check.queries = [][]*holdReader{check.readers}
-	for _, reader := range check.readers[:len(shards)] {
-		// A hold that one port has released is still open for the others.
-		if predecessors[reader.shard] {
-			check.queries = append(check.queries, []*holdReader{reader})
+	for index, reader := range check.readers {
+		// A hold that one port has released is still open for the others, and for the contents that only those have packed.
+		if index < len(shards) && slices.Contains(slices.Collect(maps.Values(predecessors)), reader.shard) {
+			check.queries = append(check.queries, check.readers[index:index+1])
+		} else if predecessor, isPort := predecessors[reader.shard]; isPort && len(covered) > 2 {
+			check.queries = append(check.queries, append(check.readers[index:index+1:index+1], check.readers[slices.Index(covered, predecessor)]))
 		}
 	}
 	return check, cmp.Or(errs...)
@@ -164,7 +166,7 @@ func (h *holdCheck) findHolds(ctx context.Context, scopes map[string]holdScope, 
 
 // queryHolds is custody.Reader.GetShipment for the holds of many keys. It reads each level of their containers once.
 func (h *holdCheck) queryHolds(ctx context.Context, readers []*holdReader, keys []string) (holds []ErasedHold, _ error) {
-	merger := &rules.Merger{FollowsQuantities: true}
+	merger := &rules.Merger{FollowsQuantities: true, ListsHoldsOfContents: true}
 	if err := merger.LoadKeys(keys, func(keys []string) ([]rules.StoredRows, error) { return readRows(ctx, readers, keys) }); err != nil {
 		return nil, err
 	}

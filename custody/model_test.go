@@ -290,7 +290,7 @@ func (m *model) listHolds(key string) []Hold {
 				return d.position >= hold.Position && slices.Contains(m.getPrefixModel(d.position).listAncestry(key), owner)
 			})
 			isReleased := slices.ContainsFunc(m.deliveries, func(d *delivery) bool {
-				return d.key == key && d.eventType == fmt.Sprintf("customs_release.%s@%d.%d", hold.Name, hold.Position, hold.Index)
+				return d.key == key && d.eventType == fmt.Sprintf("%s@%d.%d", strings.TrimSuffix("customs_release."+hold.Name, "."), hold.Position, hold.Index)
 			})
 			if isInherited && !isReleased {
 				holds = append(holds, hold)

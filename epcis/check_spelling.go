@@ -9,13 +9,19 @@ import (
 	"github.com/ridgeway-exchange/chainlog/internal/holdtype"
 )
 
+// maxHoldNameBytes is what entry.MaxTypeBytes leaves after "customs_release.".
+const maxHoldNameBytes = 112
+
 // holdLikePattern matches the types of holds and releases, and their misspellings. It omits holding, customs_holder and hold_loaded.
 var holdLikePattern = regexp.MustCompile(`(?i)^ *(?:customs?[-_.: ]?(?:hold|release)[ds]?(?:[^a-z]|$)|hold *(?:[.:]|$))`)
 
 // checkTypeAndKeySpelling fails for an event that is meant to place or release a hold, or to name a container, and would not.
 // A release may have a key in lower case, under which an earlier release of this program took its hold.
 func checkTypeAndKeySpelling(eventType string, key []byte) error {
-	_, change := holdtype.ParseType(eventType)
+	name, change := holdtype.ParseType(eventType)
+	if change == holdtype.Opened && len(name) > maxHoldNameBytes {
+		return fmt.Errorf("the hold's name has %d bytes, so its release would exceed the limit of a type; expected at most %d", len(name), maxHoldNameBytes)
+	}
 	if change == 0 && mayBeHoldLike(eventType) && holdLikePattern.MatchString(eventType) {
 		return fmt.Errorf("type %q places and releases no hold; expected customs_hold or customs_release, alone or followed by .NAME", eventType)
 	}

@@ -160,10 +160,19 @@ func (app *application) placeHold(command *cobra.Command, request *holdRequest) 
 
 // listOpenHolds returns the holds that `get` shows for the key in any of the request's shards. The merged answer omits a
 // hold of the country's shard that one port has released, although the other ports show it. So that shard is also read alone.
+// An inherited hold also depends on packings, which differ between ports, so each port is then read as `get` reads it.
 func (app *application) listOpenHolds(command *cobra.Command, request *holdRequest) (holds []custody.Hold, _ error) {
 	shardLists := [][]entry.ShardName{request.shards}
-	if countryShard := entry.ShardName(request.country); len(request.shards) > 1 && slices.Contains(request.shards, countryShard) {
-		shardLists = append(shardLists, []entry.ShardName{countryShard})
+	for _, shard := range request.shards {
+		if string(shard) != request.country && request.containerKey == "" {
+			continue
+		}
+		covered, err := app.logClient.AddPredecessors(command.Context(), []entry.ShardName{shard})
+		if err != nil {
+			return nil, err
+		} else if len(covered) < len(request.shards) {
+			shardLists = append(shardLists, covered)
+		}
 	}
 	for _, shards := range shardLists {
 		reader, err := app.newReaderOfShards(command, shards, shards, request.key)

@@ -31,7 +31,7 @@ to its state directory, and prints "ready". Each request needs "Authorization: B
   POST /v1/append?shard=S           one event or an array; an Idempotency-Key header makes retries safe;
                                     the first event may have "if_last_position"; with format=epcis, one document
   GET  /v1/prove?shard=S&position=N a proof file; or with key=K, that of the key's history
-  POST /v1/hold/place?shard=S&key=K also /v1/hold/release; both take name and reason
+  POST /v1/hold/place?shard=S&key=K also /v1/hold/release; both take name and reason, a release inherited_from
   POST /v1/legal-hold/place?country=C&case=N&key=K
                                     also /v1/legal-hold/release and GET /v1/legal-hold/list, without key
   GET  /v1/subscribe?shard=S&from=N verified entries, one a line, without end;
@@ -120,7 +120,7 @@ func checkProxyReadiness(ctx context.Context, logClient *client.Client) error {
 // holdRoutes answer a POST.
 var holdRoutes = map[string]readRoute{
 	"/v1/hold/place":         {newHoldPlaceCommand, []string{"shard", "key"}, []string{"name", "reason"}, false},
-	"/v1/hold/release":       {newHoldReleaseCommand, []string{"shard", "key"}, []string{"name", "reason"}, false},
+	"/v1/hold/release":       {newHoldReleaseCommand, []string{"shard", "key"}, []string{"name", "reason", "inherited_from"}, false},
 	"/v1/legal-hold/place":   {newLegalHoldPlaceCommand, []string{"country", "key"}, []string{"case"}, false},
 	"/v1/legal-hold/release": {newLegalHoldReleaseCommand, []string{"country"}, []string{"case"}, false},
 }

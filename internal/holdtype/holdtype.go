@@ -37,6 +37,9 @@ func ParseType(eventType string) (name string, change Change) {
 	if name, found := strings.CutPrefix(eventType, "customs_release."); found {
 		return cmp.Or(name, "."), Released
 	}
+	if strings.HasPrefix(eventType, "customs_release@") && unnamedReleasePattern.MatchString(eventType) {
+		return strings.TrimPrefix(eventType, "customs_release"), Released
+	}
 	return "", 0
 }
 

@@ -2,6 +2,7 @@ package holdtype
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -14,14 +15,18 @@ type InheritedRelease struct {
 	Index    int
 }
 
-// FormatType returns the event type of the release: customs_release.NAME@POSITION.INDEX.
+// unnamedReleasePattern matches the type of every InheritedRelease without a Name.
+var unnamedReleasePattern = regexp.MustCompile(`^customs_release@\d+\.\d+$`)
+
+// FormatType returns the event type of the release: that of the container's release, followed by @POSITION.INDEX.
+// So a grant's type prefix that does not cover the hold without a name, such as "customs_release.", covers neither.
 func (r InheritedRelease) FormatType() string {
-	return fmt.Sprintf("customs_release.%s@%d.%d", r.Name, r.Position, r.Index)
+	return fmt.Sprintf("%s@%d.%d", FormatReleaseType(r.Name), r.Position, r.Index)
 }
 
 // IsInheritedRelease reports whether eventType is a result of InheritedRelease.FormatType.
 func IsInheritedRelease(eventType string) bool {
-	suffix, isRelease := strings.CutPrefix(eventType, "customs_release.")
+	suffix, isRelease := strings.CutPrefix(eventType, "customs_release")
 	if !isRelease {
 		return false
 	}
@@ -32,5 +37,5 @@ func IsInheritedRelease(eventType string) bool {
 	positionText, indexText, _ := strings.Cut(suffix[separatorIndex+1:], ".")
 	position, _ := strconv.ParseUint(positionText, 10, 64)
 	index, _ := strconv.Atoi(indexText)
-	return InheritedRelease{suffix[:separatorIndex], position, index}.FormatType() == eventType
+	return InheritedRelease{strings.TrimPrefix(suffix[:separatorIndex], "."), position, index}.FormatType() == eventType
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ridgeway-exchange/chainlog/client"
 	"github.com/ridgeway-exchange/chainlog/custody"
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
 	"github.com/ridgeway-exchange/chainlog/internal/rpc/transport"
@@ -192,16 +193,19 @@ func (h handler) GetShipment(ctx context.Context, request *connect.Request[api.G
 			response.Shipment = &api.Shipment{
 				Holder: replaceInvalidUTF8(shipment.Holder), CustomsHold: shipment.IsOnCustomsHold, Container: replaceInvalidUTF8(shipment.Container),
 				EventCount: shipment.EventCount, LastPosition: shipment.LastPosition, LastType: replaceInvalidUTF8(shipment.LastType), LastPayload: shipment.LastPayload,
-				Holds: encodeHolds(shipment.Holds),
+				Holds: encodeHolds(shipment),
 			}
 		}
 		return response, err
 	}))
 }
 
-func encodeHolds(holds []custody.Hold) (messages []*api.Hold) {
-	for _, hold := range holds {
-		message := &api.Hold{Name: replaceInvalidUTF8(hold.Name), Key: replaceInvalidUTF8(hold.Key), Position: hold.Position}
+func encodeHolds(shipment *custody.Shipment) (messages []*api.Hold) {
+	for _, hold := range shipment.Holds {
+		message := &api.Hold{Name: replaceInvalidUTF8(hold.Name), Key: replaceInvalidUTF8(hold.Key), Position: hold.Position, Shard: string(hold.Shard)}
+		if epcis.NormalizeIdentifier(hold.Key) != epcis.NormalizeIdentifier(shipment.Key) {
+			message.ReleaseType = replaceInvalidUTF8(hold.FormatInheritedReleaseType())
+		}
 		for _, grant := range append([]entry.Issuer{{Grant: hold.Grant, Subject: hold.Subject}}, hold.Issuers...) {
 			message.Authority = append(message.Authority, &api.GrantSubject{Grant: grant.Grant, Subject: replaceInvalidUTF8(grant.Subject)})
 		}

@@ -19,8 +19,8 @@ Event times cannot decide this, since the writer of an unpacking chooses its eve
 | What a single release names | The opening's position and index, in the **type**: `customs_release.vet@1234.0` | The payload: its erasure would undo the release, and `customs_release.vet` also lifts the key's own hold. The container's key in the type would survive its erasure. |
 | Whether it covers the key's contents | No | A scanner could pack any held item onto a pallet that is about to be released |
 
-The new type needs no new verdict, since every type that starts with `customs_release.` needs the permission `hold`, and a grant for `customs_release.vet` covers it.
-One consequence: the unnamed hold's form is `customs_release.@1234.0`, so a grant for all named releases can lift that hold for one shipment.
+Every type that starts with `customs_release.` needs the permission `hold`, and a grant for `customs_release.vet` covers the new one.
+The unnamed hold's form is `customs_release@1234.0`, which the verifier also reserves. Its first form had a dot, and was [a bug](../bugs/releases-of-inherited-holds.md).
 
 A port's release of a country's hold, and a later opening, change which opening an answer shows. So the reader resolves those first, and then decides inheritance and single releases for the resolved opening.
 

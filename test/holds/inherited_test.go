@@ -1,22 +1,35 @@
 package holds
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api"
+	"github.com/ridgeway-exchange/chainlog/internal/rpc/api/apiconnect"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/internal/tools/devcluster"
+	"github.com/ridgeway-exchange/chainlog/internal/viewservice"
 	"github.com/ridgeway-exchange/chainlog/test/harness"
 )
 
 // appendPacking appends, as the scanner, an event of container and children on the given day of January.
 func (f *fixture) appendPacking(shard, action string, day int, children ...string) {
 	f.t.Helper()
+	f.appendPackingOf(shard, container, action, day, children...)
+}
+
+func (f *fixture) appendPackingOf(shard, parent, action string, day int, children ...string) {
+	f.t.Helper()
 	payload := fmt.Sprintf(`{"type":"AggregationEvent","action":%q,"eventTime":"2026-01-%02dT00:00:00Z","parentID":%q,"childEPCs":["%s"]}`,
-		action, day, container, strings.Join(children, `","`))
+		action, day, parent, strings.Join(children, `","`))
 	var lines []string
-	for _, key := range append([]string{container}, children...) {
+	for _, key := range append([]string{parent}, children...) {
 		lines = append(lines, fmt.Sprintf(`{"key":%q,"type":"gate_in","payload":%s}`, key, payload))
 	}
 	f.runAs("scanner", strings.Join(lines, "\n"), "append", shard).RequireExitCode(f.t, 0)
@@ -69,4 +82,85 @@ func TestUnpackedContentsKeepTheHoldAcrossASplitUntilARelease(t *testing.T) {
 	requireHeld("third")
 	f.requireSavedIn("[nl]", "release", "nl/ams", "third", "--name", "vet", "--inherited-from", container)
 	requireHeld()
+}
+
+// startSplitCountry returns a cluster whose container has a hold without a name in nl, from before the ports nl/ams and nl/rtm.
+func startSplitCountry(t *testing.T) *fixture {
+	f := newFixture(t, harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, NodeCount: 1, ReplicaCount: 1, ViewCount: 1}))
+	f.grantNewKey("inspector", "append,read,hold").RequireExitCode(t, 0)
+	f.grantNewKey("scanner", "append,read").RequireExitCode(t, 0)
+	f.grantNewKey("eraser", "read,erase").RequireExitCode(t, 0)
+	f.requireSavedIn("[nl]", "place", "nl", container)
+	f.MustRun("", "shard", "create", "nl/ams")
+	f.MustRun("", "shard", "create", "nl/rtm")
+	return f
+}
+
+// listAPIHolds returns the holds of ViewService.GetShipment in nl/ams.
+func (f *fixture) listAPIHolds(key string) []*api.Hold {
+	query := viewservice.Query{Addresses: []string{f.Views[0].Address}, Shard: "nl/ams"}
+	return testutil.Must(viewservice.CallViews(f.t.Context(), &viewservice.Client{Log: f.Client, Timeout: harness.Timeout}, query,
+		func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[api.GetShipmentResponse], error) {
+			return service.GetShipment(ctx, connect.NewRequest(&api.GetShipmentRequest{Query: query, Key: key}))
+		})).GetShipment().GetHolds()
+}
+
+func TestReleaseOfAnInheritedHoldCoversWhatEachPortShows(t *testing.T) {
+	t.Parallel()
+	f := startSplitCountry(t)
+	f.grantNewKey("named", "append,read,hold", "--types", "customs_hold.,customs_release.").RequireExitCode(t, 0)
+	f.appendPacking("nl/ams", "ADD", 1, "first", "second")
+	f.requireHold("nl/ams", "first", true)
+
+	holds := f.listAPIHolds("first")
+	if len(holds) != 1 || holds[0].Shard != "nl" || holds[0].ReleaseType != fmt.Sprintf("customs_release@%d.0", holds[0].Position) {
+		t.Fatalf("the API has the holds %v, expected one in nl with its release_type", holds)
+	}
+	if own := f.listAPIHolds(container); len(own) != 1 || own[0].ReleaseType != "" {
+		t.Errorf("the container has the holds %v, expected one without a release_type", own)
+	}
+	for _, name := range []string{"scanner", "named"} {
+		if result := f.appendAs(name, "nl", "first", holds[0].ReleaseType); result.Code != entry.CodeTypeNotAllowed {
+			t.Errorf("the release under the key %s has the result %+v, expected type_not_allowed", name, result)
+		}
+	}
+	f.appendAs("named", "nl", "first", strings.Replace(holds[0].ReleaseType, "@", ".@", 1))
+	f.requireHold("nl/ams", "first", true)
+	f.appendAs("inspector", "nl", "first", holds[0].ReleaseType)
+	f.requireHold("nl/ams", "first", false)
+
+	// After this release, neither all shards together nor the country's alone show the hold of the second pallet.
+	f.requireEffect("inspector", "nl/rtm", container, "customs_release", false)
+	f.requireHold("nl/ams", "second", true)
+	f.requireSavedIn("[nl]", "release", "nl/ams", "second", "--inherited-from", container)
+	f.requireHold("nl/ams", "second", false)
+}
+
+func TestErasureTakesNoInheritedHoldFromContentsOrFromOnePort(t *testing.T) {
+	t.Parallel()
+	f := startSplitCountry(t)
+	requireRefusedErasure := func(key string) {
+		t.Helper()
+		if result := f.runAs("eraser", "", "erase", "nl/*", "--key", key); result.ExitCode != 3 || harness.DecodeLine[entry.Error](t, result).Code != entry.CodeUnsafeChange {
+			t.Errorf("expected unsafe_change for the key %s: %s", key, result)
+		}
+	}
+	f.appendPacking("nl/ams", "ADD", 1, "pallet", "box", "drum")
+	f.appendPackingOf("nl/ams", "pallet", "ADD", 1, "carton")
+	for _, key := range []string{"pallet", "box", "drum"} {
+		f.requireSavedIn("[nl]", "release", "nl/ams", key, "--inherited-from", container)
+	}
+	requireRefusedErasure("pallet")
+	f.requireHold("nl/ams", "carton", true)
+	f.runAs("eraser", "", "erase", "nl/*", "--key", "box").RequireExitCode(t, 0)
+
+	f.runAs("eraser", "", "erase", "nl", "--key", "drum").RequireExitCode(t, 0)
+	var err error
+	if strings.Contains(f.MustRun("", "get", "nl/ams", "drum").Stdout, `"customs_hold":true`) {
+		err = errors.New("the erasure has undone the release")
+	}
+	testutil.ExpectFailure(t, "undone the release", err)
+
+	f.requireEffect("inspector", "nl/rtm", container, "customs_release", false)
+	requireRefusedErasure("carton")
 }

@@ -23,7 +23,8 @@ export function decodeHoldRule(decoder: Decoder): HoldRule {
 export const isPlainRelease = (type: string): boolean => type === "release" || type === "released";
 
 /** Reports whether the hold rule reserves `type` to the grants with the permission `hold`. */
-export const needsHoldPermission = (type: string): boolean => /^(hold$|customs_(hold|release)($|\.))/.test(type);
+export const needsHoldPermission = (type: string): boolean =>
+  /^(hold$|customs_(hold|release)($|\.)|customs_release@\d+\.\d+$)/.test(type);
 
 /** Reports whether the hold rule is in force in `state`, and `grant` lacks its permission. */
 export const isDeniedHolds = (state: State, grant: Grant): boolean =>

@@ -61,11 +61,18 @@ export function findEventProblem(
   );
 }
 
+/** What the limit of a type leaves after `customs_release.`. */
+const MAX_HOLD_NAME_BYTES = 112;
+
 /** Matches the types of holds and releases, and their misspellings. */
 const HOLD_LIKE_PATTERN = /^ *(?:customs?[-_.: ]?(?:hold|release)[ds]?(?:[^a-z]|$)|hold *(?:[.:]|$))/i;
 
 /** A release may have a key in lower case, under which an earlier version took its hold. */
 function findTypeAndKeyProblem(type: string, key: string): string | undefined {
+  const nameBytes = type.startsWith("customs_hold.") ? Buffer.byteLength(type) - "customs_hold.".length : 0;
+  if (nameBytes > MAX_HOLD_NAME_BYTES) {
+    return `the hold's name has ${nameBytes} bytes, so its release would exceed the limit of a type; expected at most ${MAX_HOLD_NAME_BYTES}`;
+  }
   if (!needsHoldPermission(type) && HOLD_LIKE_PATTERN.test(type)) {
     return `type ${JSON.stringify(type)} places and releases no hold; expected customs_hold or customs_release, alone or followed by .NAME`;
   }

@@ -159,6 +159,7 @@ func (m *Merger) listHolds(key string) (holds []Hold) {
 			}
 		}
 	}
+	ignoresReleases := m.ListsHoldsOfContents && len(r.getSeries(m.GetState(key), firstParentEvent).facts) != 0
 	for index, ownerKey := range ownerKeys {
 		for _, hold := range m.findRow(ownerKey).openHolds {
 			resolved, isResolved := m.resolvedHolds[hold.getAddress()]
@@ -173,7 +174,7 @@ func (m *Merger) listHolds(key string) (holds []Hold) {
 			if !isResolved {
 				m.unresolvedHolds = append(m.unresolvedHolds, hold)
 			}
-			if index == 0 || !m.hasInheritedRelease(key, hold) {
+			if index == 0 || ignoresReleases || !m.hasInheritedRelease(key, hold) {
 				holds = append(holds, hold)
 			}
 		}

@@ -26,6 +26,8 @@ type Merger struct {
 	// FollowsQuantities also loads the parents on which only holds depend: those of a class, and those of withdrawn packings.
 	// Without it, an answer has only the holds of the shipment and of the containers that it is still linked to.
 	FollowsQuantities bool
+	// ListsHoldsOfContents ignores the inherited releases of a key that may be a parent, since those do not cover its contents.
+	ListsHoldsOfContents bool
 	// relatedKeys are the parents and children of the rows added since the last read.
 	relatedKeys []string
 	// IncompleteKeys collects resolver.IncompleteKeys for CompleteAnswers.

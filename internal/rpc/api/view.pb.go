@@ -147,7 +147,7 @@ type GetShipmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position that the answer reflects.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// Absent if the key has no event, or its row has expired. Its history tells which.
+	// Absent if the key has no event, or no hold and a row that has expired. Its history tells which.
 	Shipment      *Shipment `protobuf:"bytes,2,opt,name=shipment,proto3" json:"shipment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,7 +206,7 @@ type Shipment struct {
 	LastPosition uint64                 `protobuf:"varint,5,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	LastType     string                 `protobuf:"bytes,6,opt,name=last_type,json=lastType,proto3" json:"last_type,omitempty"`
 	LastPayload  []byte                 `protobuf:"bytes,7,opt,name=last_payload,json=lastPayload,proto3" json:"last_payload,omitempty"`
-	// The open holds on the shipment and its containers; customs_hold is set if there is one.
+	// The open holds on the shipment, and those that it has inherited; customs_hold is set if there is one.
 	Holds         []*Hold `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -306,7 +306,12 @@ type Hold struct {
 	Key      string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The entry's grant, followed by its issuers up to the root keys.
-	Authority     []*GrantSubject `protobuf:"bytes,4,rep,name=authority,proto3" json:"authority,omitempty"`
+	Authority []*GrantSubject `protobuf:"bytes,4,rep,name=authority,proto3" json:"authority,omitempty"`
+	// The shard of position. In a port's answer, it can be the country's.
+	Shard string `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Set if key is a present or former container. An event of this type, in shard and under the
+	// shipment's key, lifts the hold for that shipment alone.
+	ReleaseType   string `protobuf:"bytes,6,opt,name=release_type,json=releaseType,proto3" json:"release_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +372,20 @@ func (x *Hold) GetAuthority() []*GrantSubject {
 		return x.Authority
 	}
 	return nil
+}
+
+func (x *Hold) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *Hold) GetReleaseType() string {
+	if x != nil {
+		return x.ReleaseType
+	}
+	return ""
 }
 
 type GrantSubject struct {
@@ -1550,12 +1569,14 @@ const file_chainlog_v1_view_proto_rawDesc = "" +
 	"\rlast_position\x18\x05 \x01(\x04R\flastPosition\x12\x1b\n" +
 	"\tlast_type\x18\x06 \x01(\tR\blastType\x12!\n" +
 	"\flast_payload\x18\a \x01(\fR\vlastPayload\x12'\n" +
-	"\x05holds\x18\b \x03(\v2\x11.chainlog.v1.HoldR\x05holds\"\x81\x01\n" +
+	"\x05holds\x18\b \x03(\v2\x11.chainlog.v1.HoldR\x05holds\"\xba\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x127\n" +
-	"\tauthority\x18\x04 \x03(\v2\x19.chainlog.v1.GrantSubjectR\tauthority\">\n" +
+	"\tauthority\x18\x04 \x03(\v2\x19.chainlog.v1.GrantSubjectR\tauthority\x12\x14\n" +
+	"\x05shard\x18\x05 \x01(\tR\x05shard\x12!\n" +
+	"\frelease_type\x18\x06 \x01(\tR\vreleaseType\">\n" +
 	"\fGrantSubject\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\xbd\x01\n" +
