@@ -21,7 +21,7 @@ No run had lots, a revocation or a recovery.
 | `viewclient`, a new reader and 500 holdings of a port | 76 ms | 1.4 s |
 | The same for all 20,000 | 136 ms | 1.4 s |
 
-Any writer can make a key's `get` slow. With 3,000 invented former parents it took about 0.9 s, and with 300 further levels above it 3.6 s, against 0.05 s. The hold stayed.
+Any writer can make a key's `get` slow. With 3,000 invented former parents it took about 0.8 s, and with 300 further levels above it about 3.5 s, against 0.05 s. The hold stayed.
 
 ## Changed tests
 
