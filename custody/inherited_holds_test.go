@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/ridgeway-exchange/chainlog/epcis"
+	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
 )
@@ -144,5 +146,30 @@ func BenchmarkGetOfAReusedCrate(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// rowCountingSource counts the keys of ReadRows. A Reader takes it for a remote view.
+type rowCountingSource struct {
+	Source
+	keyCount int
+}
+
+func (s *rowCountingSource) ReadRows(ctx context.Context, query *Query, keys []string, listsChildren, hasAllFacts bool) (StoredRows, error) {
+	s.keyCount += len(keys)
+	return s.Source.ReadRows(ctx, query, keys, listsChildren, hasAllFacts)
+}
+
+func TestReaderReadsEachLevelOfADeepAncestryAboutTwice(t *testing.T) {
+	const levelCount = 200
+	c := newTester(t)
+	for level := range levelCount {
+		c.appendEPCISAt(1, formatPacking("ADD", fmt.Sprint("urn:box", level+1), fmt.Sprint("urn:box", level)))
+	}
+	position := c.Append(fmt.Sprint("urn:box", levelCount), "customs_hold", `{}`)
+	source := &rowCountingSource{Source: viewSource{c.View}}
+	reader := &Reader{Source: source, Queries: []Query{{Shard: viewtest.Shard, MinPosition: position}}}
+	if shipment := testutil.Must(reader.GetShipment(t.Context(), "urn:box0")); !shipment.IsOnCustomsHold || source.keyCount > 3*levelCount {
+		t.Errorf("IsOnCustomsHold = %t after reading %d keys, expected true after at most %d", shipment.IsOnCustomsHold, source.keyCount, 3*levelCount)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	maxConcurrentShards = 16
 	// maxHistoriesPerCall keeps a request that reads histories within a view's deadline.
 	maxHistoriesPerCall = 256
+	// maxRereadLevels exceeds the depth of real packings.
+	maxRereadLevels = 8
 )
 
 // Reader computes every custody answer that involves more than one row: those of this package's functions, of the
@@ -162,7 +164,8 @@ func (r *Reader) unpinPositions() {
 }
 
 // loadAncestry returns the rows of key and its ancestors. With each further level it reads all rows
-// again, because a view needs the history of a busy row for an earlier position.
+// again, because a view needs the history of a busy row for an earlier position. Any writer can invent levels,
+// so beyond maxRereadLevels it first finds all the keys, and then reads them again once.
 func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) {
 	if local, isLocal := r.Source.(viewSource); isLocal && len(r.Queries) == 1 {
 		// One read of a local shard covers all levels.
@@ -171,15 +174,18 @@ func (r *Reader) loadAncestry(ctx context.Context, key string) (*Merger, error) 
 		r.Queries[0].PinPosition(rows.position)
 		return merger, err
 	}
-	for keys := []string{key}; ; {
+	for keys, passCount := []string{key}, 1; ; passCount++ {
 		r.unpinPositions()
 		merger, levelCount := &Merger{FollowsQuantities: true}, 0
 		err := merger.LoadKeys(keys, func(levelKeys []string) ([]StoredRows, error) {
 			if levelCount++; levelCount == 1 {
 				return r.readPredecessorsLast(ctx, levelKeys)
 			}
-			keys = append(keys, levelKeys...)
-			return nil, nil
+			if keys = append(keys, levelKeys...); passCount < maxRereadLevels {
+				return nil, nil
+			}
+			r.unpinPositions()
+			return r.readRows(ctx, levelKeys, false, false)
 		})
 		if err != nil || levelCount == 1 {
 			return merger, err

@@ -1,6 +1,6 @@
 # Inherited holds, the fact cache and ordered indexes
 
-An independent model-run test with real processes on three shared cores, and a review of the tests that changed since dc62ca92. It found [seven bugs](../bugs/releases-of-inherited-holds.md), all in releases and erasures.
+An independent model-run test with real processes on three shared cores, and a review of the tests that changed since dc62ca92. It found [seven bugs](../bugs/releases-of-inherited-holds.md) in releases and erasures, and [a quadratic read](../bugs/deep-ancestry-stalled-get.md).
 The runs used the code before those fixes, with a retention of 1 s.
 
 ## What held
@@ -12,7 +12,7 @@ The runs used the code before those fixes, with a retention of 1 s.
 | Pages under writes | 40,000 keys, 24,524 entries and 69 erasures in 25 s. All 1,290 pages and scans matched a model at their positions, and none listed an erased key. |
 | Object store outage | With the history evicted, `get` of an expired, held key and `holdings` gave `not_ready`, never absence. Once cached, both answered during another outage. |
 
-No run had lots, a revocation or a recovery.
+One further case had a lot on two pallets, across a port's opening. No run had a revocation or a recovery.
 
 | Call in the run under writes | Median | Slowest |
 |---|---|---|
@@ -21,7 +21,7 @@ No run had lots, a revocation or a recovery.
 | `viewclient`, a new reader and 500 holdings of a port | 76 ms | 1.4 s |
 | The same for all 20,000 | 136 ms | 1.4 s |
 
-Any writer can make a key's `get` slow. With 3,000 invented former parents it took about 0.8 s, and with 300 further levels above it about 3.5 s, against 0.05 s. The hold stayed.
+Any writer can make a key's `get` slow. With 3,000 invented former parents it took about 0.8 s, against 0.05 s. The hold stayed.
 
 ## Changed tests
 
