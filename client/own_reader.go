@@ -22,7 +22,8 @@ const ownPollInterval = 50 * time.Millisecond
 // OwnReader reads a shard with entry.PermissionReadOwn: the entries that were signed under the key's grants with that
 // permission, their renewals, and the descendants of those. Each is proved into a signed head. A majority of the replicas
 // confirms that none is omitted and that each stub is erased, since the key gets no tombstone. Records have their Subject
-// and Issuers, but not LacksHoldPermission. It is safe for concurrent use.
+// and Issuers, but not LacksHoldPermission. If the key has a Pin for the shard, only its accepted grants count.
+// It is safe for concurrent use.
 type OwnReader struct {
 	client *Client
 	shard  entry.ShardName
@@ -230,9 +231,54 @@ func callMajorityOrAny[T any](ctx context.Context, s *ownSearch, call func(conte
 	return []T{result}, err
 }
 
+// listPinnedGrants returns the key's accepted live grants with read-own, or nil if it has no pin for the shard.
+// Any issuer can rotate a grant to the key, and so add the entries under that grant to those that the key may read.
+func (s *ownSearch) listPinnedGrants(ctx context.Context) (positions []uint64, _ error) {
+	if s.client.signer == nil {
+		return nil, nil
+	}
+	key := s.client.signer.GetPublicKey()
+	route, err := s.client.cluster.resolveShard(ctx, s.shard)
+	if err != nil || len(s.client.listPins(route.state, s.shard, key)) == 0 {
+		return nil, err
+	}
+	getState := s.client.getAgreedGrants
+	if s.allowsIncomplete {
+		getState = s.client.queryWriterState
+	}
+	state, err := getState(ctx, s.shard, stateQuery{publicKey: key})
+	if err != nil {
+		return nil, err
+	}
+	for _, grant := range state.listDelegatedGrants() {
+		if grant.Permissions.Contains(entry.PermissionReadOwn) {
+			positions = append(positions, grant.Position)
+		}
+	}
+	if len(positions) == 0 {
+		return nil, entry.Errorf(entry.CodePermissionDenied, "key %s has no live grant with read-own in shard %s that matches its pins; see 'chainlog accept --help'", key, s.shard)
+	}
+	return positions, nil
+}
+
 // fetchList returns the first limit positions in [from, to], with chain hashes of the right length.
-func (s *ownSearch) fetchList(ctx context.Context, from, to uint64, limit uint32) (*api.FindOwnPositionsResponse, error) {
-	request := &api.FindOwnPositionsRequest{Shard: string(s.shard), KeyHashes: s.keyHashes, FromPosition: from, ToPosition: to, Limit: limit}
+func (s *ownSearch) fetchList(ctx context.Context, from, to uint64, limit uint32) (list *api.FindOwnPositionsResponse, _ error) {
+	grants, err := s.listPinnedGrants(ctx)
+	for err == nil {
+		if list, err = s.fetchListOfGrants(ctx, grants, from, to, limit); len(grants) == 0 || entry.GetCode(err) != entry.CodePermissionDenied {
+			break
+		}
+		// One of the grants may have ended since it was listed.
+		if current, listErr := s.listPinnedGrants(ctx); listErr != nil || !slices.Equal(current, grants) {
+			grants, err = current, listErr
+		}
+	}
+	return list, err
+}
+
+// fetchListOfGrants is fetchList for a result of listPinnedGrants.
+func (s *ownSearch) fetchListOfGrants(ctx context.Context, grants []uint64, from, to uint64, limit uint32) (*api.FindOwnPositionsResponse, error) {
+	request := &api.FindOwnPositionsRequest{Shard: string(s.shard), KeyHashes: s.keyHashes, FromPosition: from, ToPosition: to, Limit: limit, Grants: grants}
 	agreed, err := callMajorityOrAny(ctx, s, func(ctx context.Context, endpoint Endpoint) (*api.FindOwnPositionsResponse, error) {
 		response, err := transport.Call(ctx, endpoint.newReadService().FindOwnPositions, request)
 		if err != nil {

@@ -160,6 +160,26 @@ func TestOwnEntriesSurviveChangesOfAuthority(t *testing.T) {
 	}
 }
 
+func TestCompetitorAddsNothingToTheOwnEntriesOfAPinnedKey(t *testing.T) {
+	c := startBrokerCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+	first := c.issueGrant("admin", "c", "c", "--expires", "8d")
+	c.mustRunAs("c", "accept", "nl/*", "--issuer", c.getPublicKey("admin"), "--subject", "c")
+	c.appendAs("c", "nl", "first")
+	c.issueGrant("b", "impostor", "c")
+	c.appendAs("impostor", "nl", "forged")
+	c.mustRunAs("b", "rotate", "nl", "--public-key", c.getPublicKey("impostor"), "--new-public-key", c.getPublicKey("c"))
+	c.requireEventTypes("c", "nl", "first")
+
+	renewal := c.issueGrant("admin", "c", "c", "--expires", "9d")
+	c.MustRun("", "revoke", "nl", "--grant", first)
+	c.MustRun("", "shard", "create", "nl/rtm")
+	c.appendAs("c", "nl/rtm", "inherited")
+	c.requireEventTypes("c", "nl/*", "first", "inherited")
+	// Only the competitor's grant remains.
+	c.MustRun("", "revoke", "nl", "--grant", renewal)
+	c.requireRefusal("c", "read", "nl", "--own")
+}
+
 func TestBrokerWritesAndReadsWithOnlyReadOwn(t *testing.T) {
 	c := startBrokerCluster(t, devcluster.Options{})
 	receipts, cursorPath, outbox := t.TempDir(), filepath.Join(t.TempDir(), "cursor"), filepath.Join(t.TempDir(), "outbox")
@@ -223,7 +243,7 @@ func TestReadOwnNeedsFeatureLevel5(t *testing.T) {
 }
 
 func TestCompetitorReadsNothingOnAnyPath(t *testing.T) {
-	c := startBrokerCluster(t, devcluster.Options{ReplicaCount: 1, ViewCount: 1})
+	c := startBrokerCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl/ams", "nl/rtm"}, ReplicaCount: 1, ViewCount: 1})
 	c.appendAs("b", "nl/rtm", "own")
 	position := c.appendAs("a", "nl/rtm", secret)
 	c.MustRun("", "checkpoint", "nl/rtm")
@@ -285,7 +305,8 @@ func (c *brokerCluster) checkEveryMethod(target transport.Target, position uint6
 	ctx, query := harness.NewContext(c.t), map[string]any{"shard": "nl/rtm", "min_position": position}
 	keyHash, publicKey := entry.HashKey(testutil.Must(c.Client.GetShardID(ctx, "nl/rtm")), []byte("box")), c.getSigner("a").GetPublicKey()
 	message := testutil.Must(json.Marshal(map[string]any{
-		"shard": "nl/rtm", "query": query, "queries": []any{query}, "key": "Ym94", "party": "a", "public_key": publicKey[:], "allow_descendants_only": true,
+		"shard": "nl/rtm", "query": query, "queries": []any{query, map[string]any{"shard": "nl/ams"}},
+		"key": "Ym94", "party": "a", "public_key": publicKey[:], "allow_descendants_only": true,
 		"include_unaccepted": true, "key_hash": keyHash[:], "positions": []uint64{position}, "position": position, "from_position": position, "to_position": position,
 		"manifest_hash": make([]byte, 32), "chunk_hash": make([]byte, 32), "keys": []string{base64.StdEncoding.EncodeToString([]byte("box"))},
 	}))
@@ -305,7 +326,6 @@ func (c *brokerCluster) checkEveryMethod(target transport.Target, position uint6
 		case response.StatusCode == http.StatusForbidden, response.StatusCode == http.StatusUnauthorized:
 			refusalCount++
 		case strings.Contains(body, "is not implemented"), strings.HasPrefix(body, "404 page"):
-		case method.Name() == "ListExpiredCandidates" && response.StatusCode == http.StatusBadRequest: // It needs two shards.
 		case method.Name() == "PlanRecovery" && response.StatusCode == http.StatusBadRequest: // It takes no shard field.
 		case method.Name() == "StoreRecords" && body == "{}": // The node has no object store.
 		case !slices.Contains(answering, string(method.Name())):

@@ -3214,7 +3214,10 @@ type FindOwnPositionsRequest struct {
 	// Inclusive and required. The call waits for a head that covers it.
 	ToPosition uint64 `protobuf:"varint,4,opt,name=to_position,json=toPosition,proto3" json:"to_position,omitempty"`
 	// 0 selects 1,000; the maximum is 65,536. A list of this length may continue after its last position.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Selects the entries of only these grants, their renewals and their descendants. Empty selects all of the caller's.
+	// The call fails with permission_denied unless each is a live grant of the caller with read-own.
+	Grants        []uint64 `protobuf:"varint,6,rep,packed,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3282,6 +3285,13 @@ func (x *FindOwnPositionsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *FindOwnPositionsRequest) GetGrants() []uint64 {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
 }
 
 type FindOwnPositionsResponse struct {
@@ -4002,7 +4012,7 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12+\n" +
-	"\x11registry_position\x18\x05 \x01(\x04R\x10registryPosition\"\xaa\x01\n" +
+	"\x11registry_position\x18\x05 \x01(\x04R\x10registryPosition\"\xc2\x01\n" +
 	"\x17FindOwnPositionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -4010,7 +4020,8 @@ const file_chainlog_v1_log_proto_rawDesc = "" +
 	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x1f\n" +
 	"\vto_position\x18\x04 \x01(\x04R\n" +
 	"toPosition\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xbd\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06grants\x18\x06 \x03(\x04R\x06grants\"\xbd\x01\n" +
 	"\x18FindOwnPositionsResponse\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12+\n" +
 	"\x11registry_position\x18\x02 \x01(\x04R\x10registryPosition\x12.\n" +

@@ -21,13 +21,23 @@ type ownGrantLister interface {
 	ListReadOwnGrants(key entry.PublicKey) []uint64
 }
 
-// buildScope returns what the caller may read under head with entry.PermissionReadOwn.
-func (s *ServedShard) buildScope(ctx context.Context, head *signedHead) (*writerstate.Scope, error) {
+// buildScope returns what the caller may read under head with entry.PermissionReadOwn, by selectedGrants or, without any, by all of its grants.
+func (s *ServedShard) buildScope(ctx context.Context, head *signedHead, selectedGrants []uint64) (*writerstate.Scope, error) {
 	lister, hasEvents := s.replica.(ownGrantLister)
 	if !hasEvents {
 		return nil, entry.Errorf(entry.CodeInvalidArgument, "shard %s is a registry, which anyone may read whole", s.name)
 	}
-	scope, err := s.lineages.BuildScope(s.store, lister.ListReadOwnGrants(transport.GetPeer(ctx).PublicKey), head.size)
+	grants := lister.ListReadOwnGrants(transport.GetPeer(ctx).PublicKey)
+	if len(selectedGrants) > 0 {
+		slices.Sort(grants)
+		for _, selected := range selectedGrants {
+			if _, isHeld := slices.BinarySearch(grants, selected); !isHeld {
+				return nil, entry.Errorf(entry.CodePermissionDenied, "grant %d of shard %s is not a live grant of the caller with read-own", selected, s.name)
+			}
+		}
+		grants = selectedGrants
+	}
+	scope, err := s.lineages.BuildScope(s.store, grants, head.size)
 	return scope, s.convertError(err)
 }
 
@@ -38,7 +48,7 @@ func (s *ServedShard) checkRecordsReadable(ctx context.Context, head *signedHead
 	if s.checkPermission(caller, entry.PermissionRead) == nil {
 		return nil
 	}
-	scope, err := s.buildScope(ctx, head)
+	scope, err := s.buildScope(ctx, head, nil)
 	if err == nil && slices.ContainsFunc(records, func(record *api.ProvedRecord) bool { return !scope.CoversRecord(record.Position, record.Entry) }) {
 		return s.authorize(ctx, caller, entry.PermissionRead)
 	}
@@ -58,7 +68,7 @@ func (h readHandler) FindOwnPositions(ctx context.Context, request *connect.Requ
 	if err != nil {
 		return nil, err
 	}
-	scope, err := shard.buildScope(ctx, head)
+	scope, err := shard.buildScope(ctx, head, request.Msg.Grants)
 	if err != nil {
 		return nil, err
 	}
