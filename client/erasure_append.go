@@ -34,7 +34,7 @@ func (r *TombstoneResult) nameHeldKey() {
 // AppendErasures appends the links and then the tombstones of plans, and returns the results of each plan's tombstones. Each has its
 // own verdict, so an erasure can be saved in part. Planning and appending the same ErasureRequest again finishes it.
 //
-// An error without results means that the key of c lacks a permission, and that nothing was appended.
+// An error without results means that the key of c lacks a permission or that a legal hold covers a plan with links, and that nothing was appended.
 // With results, it names a shard whose links were not saved or not checked. Call Client.StoreTombstones afterwards.
 func AppendErasures(ctx context.Context, c *Client, plans []ErasurePlan) ([][]TombstoneResult, error) {
 	shards := make([]entry.ShardName, len(plans))
@@ -42,7 +42,12 @@ func AppendErasures(ctx context.Context, c *Client, plans []ErasurePlan) ([][]To
 		shards[index] = plans[index].Shard
 	}
 	if err := cmp.Or(MapShards(shards, func(shard entry.ShardName) error {
-		return plans[slices.Index(shards, shard)].checkPermissions(ctx, c)
+		plan := &plans[slices.Index(shards, shard)]
+		if err := plan.checkPermissions(ctx, c); err != nil || len(plan.Links) == 0 {
+			return err
+		}
+		// The links would stay in the held key's history after the refusal of their tombstone.
+		return plan.CheckLegalHolds(ctx, c)
 	})...); err != nil {
 		return nil, err
 	}

@@ -136,6 +136,13 @@ func (app *application) runErase(ctx context.Context, pattern string, options er
 // applyErasure reports plans, which is parallel to request.Shards, and appends or prepares their tombstones.
 func (app *application) applyErasure(ctx context.Context, pattern string, request *client.ErasureRequest, plans []client.ErasurePlan, options eraseOptions) error {
 	for _, plan := range plans {
+		if options.isDryRun || options.preparePath != "" {
+			if err := plan.CheckLegalHolds(ctx, app.logClient); err != nil {
+				return err
+			}
+		}
+	}
+	for _, plan := range plans {
 		if options.isDryRun {
 			if plan.SearchErr != nil {
 				return plan.SearchErr

@@ -22,6 +22,8 @@ type legalHoldRun struct {
 	pattern  string
 	caseName string
 	country  *legalhold.Country
+	// isNamedOnly places a hold without contents and containers.
+	isNamedOnly bool
 }
 
 // legalHoldResult is the output of `legal-hold place`, `confirm` and `release`.
@@ -38,7 +40,12 @@ func newLegalHoldCommand(app *application) *cobra.Command {
 }
 
 func newLegalHoldPlaceCommand(app *application) *cobra.Command {
-	command := newLegalHoldRunner(app, true, (*legalHoldRun).placeHold)
+	var isNamedOnly bool
+	command := newLegalHoldRunner(app, true, func(run *legalHoldRun, ctx context.Context, keys []string) error {
+		run.isNamedOnly = isNamedOnly
+		return run.placeHold(ctx, keys)
+	})
+	command.Flags().BoolVar(&isNamedOnly, "named-only", false, "hold no contents or containers, as for a key that has had too many")
 	command.Use, command.Short, command.Args = "place COUNTRY KEY... --case CASE", "Refuse every erasure of some keys, their contents and their containers", cobra.MinimumNArgs(2)
 	command.Long = `Adds the keys to the case's hold in every shard of the country, with all that has ever been packed into them
 and all that they have been packed into. It covers their later events too. Run it again for later packings.
@@ -130,7 +137,11 @@ func (r *legalHoldRun) placeHold(ctx context.Context, namedKeys []string) error 
 			return err
 		}
 	}
-	addedKeys, err := r.country.ResolveKeys(ctx, r.caseName, namedKeys)
+	resolveKeys := r.country.ResolveKeys
+	if r.isNamedOnly {
+		resolveKeys = r.country.ResolveNamedKeys
+	}
+	addedKeys, err := resolveKeys(ctx, r.caseName, namedKeys)
 	if err != nil {
 		return err
 	}

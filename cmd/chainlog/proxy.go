@@ -121,7 +121,7 @@ func checkProxyReadiness(ctx context.Context, logClient *client.Client) error {
 var holdRoutes = map[string]readRoute{
 	"/v1/hold/place":         {newHoldPlaceCommand, []string{"shard", "key"}, []string{"name", "reason"}, false},
 	"/v1/hold/release":       {newHoldReleaseCommand, []string{"shard", "key"}, []string{"name", "reason", "inherited_from"}, false},
-	"/v1/legal-hold/place":   {newLegalHoldPlaceCommand, []string{"country", "key"}, []string{"case"}, false},
+	"/v1/legal-hold/place":   {newLegalHoldPlaceCommand, []string{"country", "key"}, []string{"case", "named_only"}, false},
 	"/v1/legal-hold/release": {newLegalHoldReleaseCommand, []string{"country"}, []string{"case"}, false},
 }
 

@@ -3,6 +3,7 @@ package commands
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -149,4 +150,44 @@ func TestProxyPlacesListsAndReleasesLegalHolds(t *testing.T) {
 			t.Errorf("%+v got %+v", request, answer)
 		}
 	}
+}
+
+func TestErasureOfAHeldKeyAppendsNoLinkAndFailsItsDryRun(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{Shards: []entry.ShardName{"nl"}, ReplicaCount: 1})
+	const event = `{"key":%q,"type":"loaded","payload":{"holder":"carrier"}}`
+	position := harness.DecodeLine[harness.ResultLine](t, cluster.MustRun(fmt.Sprintf(event, "box"), "append", "nl")).Position
+	cluster.MustRun(fmt.Sprintf(event, "other"), "append", "nl")
+	cluster.MustRun("", "legal-hold", "place", "nl", "box", "--case", "7")
+	cluster.MustRun("", "shard", "create", "nl/rtm")
+	cluster.MustRun(fmt.Sprintf(event, "box"), "append", "nl/rtm")
+	for _, arguments := range [][]string{
+		{"nl", "--position", fmt.Sprint(position)}, {"nl/*", "--key", "other", "--key", "box", "--keep-links"},
+		{"nl/rtm", "--key", "box", "--port-only", "--dry-run"}, {"nl", "--key", "box", "--prepare", filepath.Join(t.TempDir(), "proposal.json")},
+	} {
+		requireFailure(t, cluster.Run("", append([]string{"erase"}, arguments...)...), 3, `"legal_hold"`, `erase \"box\"`, `case \"7\"`)
+	}
+	if output := cluster.MustRun("", "read", "nl/*").Stdout; strings.Contains(output, entry.LinkType) {
+		t.Errorf("a refused erasure has appended a link: %s", output)
+	}
+	cluster.MustRun("", "erase", "nl", "--key", "other", "--dry-run")
+	cluster.MustRun("", "erase", "nl", "--key", "other", "--keep-links")
+}
+
+// Any writer can give a key more contents than a shard can hold.
+func TestNamedOnlyLegalHoldOmitsContentsAndContainers(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{ReplicaCount: 1})
+	appendPacking(cluster, "nl/rtm", "urn:x:box", "urn:x:item")
+	appendPacking(cluster, "nl/rtm", "urn:x:pallet", "urn:x:box")
+	placed := harness.DecodeLine[legalHoldLine](t, cluster.MustRun("", "legal-hold", "place", "nl", "urn:x:box", "--case", "7", "--named-only"))
+	if !slices.Equal(placed.Keys, []string{"urn:x:box"}) {
+		t.Errorf("the hold has the keys %v, expected only the named one", placed.Keys)
+	}
+	requireFailure(t, cluster.Run("", "erase", "nl/rtm", "--key", "urn:x:box"), 3, `"legal_hold"`)
+	requireFailure(t, cluster.Run("", "legal-hold", "place", "nl", "urn:x:bxo", "--case", "7", "--named-only"), 3, "not_found")
+	if answer := startProxy(t, cluster).getAnswer("legal-hold/place?country=nl&case=8&key=urn:x:item&named_only=true", " "); answer.status != http.StatusOK {
+		t.Errorf("the proxy answered %+v", answer)
+	}
+	cluster.MustRun("", "erase", "nl/rtm", "--key", "urn:x:pallet")
 }

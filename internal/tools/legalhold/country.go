@@ -204,7 +204,8 @@ func (c *Country) CheckCapacity(held HeldKeys) error {
 			}
 		}
 		if holdCount > verifier.MaxLegalHolds || keyHashCount > verifier.MaxHeldKeyHashes {
-			return entry.Errorf(entry.CodeLimitExceeded, "%s would have %d legal holds with %d keys; the limits are %d and %d", shard, holdCount, keyHashCount, verifier.MaxLegalHolds, verifier.MaxHeldKeyHashes)
+			return entry.Errorf(entry.CodeLimitExceeded, "%s would have %d legal holds with %d keys; the limits are %d and %d. Release a case, or hold fewer keys with --named-only",
+				shard, holdCount, keyHashCount, verifier.MaxLegalHolds, verifier.MaxHeldKeyHashes)
 		}
 	}
 	return nil

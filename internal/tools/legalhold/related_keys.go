@@ -102,8 +102,17 @@ func (c *Country) findNextOfStream(ctx context.Context, shard entry.ShardName, p
 // ResolveKeys returns the spellings with an event, in any shard, of namedKeys, of all that has ever been in them, and of all that they
 // have ever been in. It fails with entry.CodeNotFound for a named key without an event, unless caseName already holds it.
 func (c *Country) ResolveKeys(ctx context.Context, caseName string, namedKeys []string) ([]string, error) {
+	return c.resolveKeys(ctx, caseName, namedKeys, c.listContents, listContainers)
+}
+
+// ResolveNamedKeys is ResolveKeys without contents and containers.
+func (c *Country) ResolveNamedKeys(ctx context.Context, caseName string, namedKeys []string) ([]string, error) {
+	return c.resolveKeys(ctx, caseName, namedKeys, func(context.Context, *client.HistoryEvent) ([]string, error) { return nil, nil })
+}
+
+func (c *Country) resolveKeys(ctx context.Context, caseName string, namedKeys []string, directions ...listRelated) ([]string, error) {
 	hasEvent := map[string]bool{}
-	for _, direction := range []listRelated{c.listContents, listContainers} {
+	for _, direction := range directions {
 		if err := c.visitRelated(ctx, namedKeys, direction, hasEvent); err != nil {
 			return nil, err
 		}
@@ -153,7 +162,7 @@ func (c *Country) visitRelated(ctx context.Context, keys []string, direction lis
 				}
 			}
 			if len(isVisited) > verifier.MaxHeldKeyHashes {
-				return entry.Errorf(entry.CodeLimitExceeded, "the keys have had over %d contents or containers, which is a shard's limit; name fewer or smaller ones", verifier.MaxHeldKeyHashes)
+				return entry.Errorf(entry.CodeLimitExceeded, "the keys have had over %d contents or containers, which is a shard's limit; name fewer or smaller ones, or hold only the named keys with --named-only", verifier.MaxHeldKeyHashes)
 			}
 		}
 		keys = nextKeys
