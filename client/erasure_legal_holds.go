@@ -11,7 +11,7 @@ import (
 // The replicas enforce the holds in any case. If a hold may exist, it replays the shard from its last checkpoint.
 func (p *ErasurePlan) CheckLegalHolds(ctx context.Context, c *Client) error {
 	if !p.hasLevel5 || p.SearchErr != nil {
-		return nil
+		return nil //nolint:nilerr // A key that cannot read the shard cannot read its holds.
 	}
 	if mayHave, err := mayHaveLegalHolds(ctx, c, p.Shard); err != nil || !mayHave {
 		return err
