@@ -83,6 +83,8 @@ func callView[Response any](ctx context.Context, c *Client, address string, quer
 	}
 	if coded, isCoded := errors.AsType[*entry.Error](err); isCoded {
 		return nil, fmt.Errorf("view %s: %w", address, coded)
+	} else if err != nil && errors.Is(context.Cause(callCtx), context.DeadlineExceeded) {
+		return nil, entry.Errorf(entry.CodeUnavailable, "no answer from a view at %s within the timeout; it may be paused, overloaded or unreachable", address)
 	} else if err != nil {
 		return nil, newUnreachableError(address, err)
 	}

@@ -3,6 +3,7 @@ package viewservice
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"sync"
 	"time"
 
@@ -36,8 +37,9 @@ func newConnectionKey(address string, query Query) connectionKey {
 // viewConnection leads only to views that may read the shards of its connectionKey.
 // It expires unless a current view answers through it, so a load balancer then chooses again.
 type viewConnection struct {
-	service   apiconnect.ViewServiceClient
-	authorize func(transport.Peer) error
+	httpClient *http.Client
+	service    apiconnect.ViewServiceClient
+	authorize  func(transport.Peer) error
 
 	mutex sync.Mutex // guards the fields below
 	// peer is the view of the latest of dialCount dials. A replica has confirmed each connected view at or after authorizedAt.
@@ -59,12 +61,18 @@ func (c *Client) getConnection(address string, query Query) *viewConnection {
 	return stored.(*viewConnection)
 }
 
+// isSilent reports whether the connection with key has received nothing for silenceTimeout.
+func (c *Client) isSilent(key connectionKey) bool {
+	stored, found := c.connections.Load(key)
+	return !found || !transport.HasReceivedSince(stored.(*viewConnection).httpClient, time.Now().Add(-silenceTimeout))
+}
+
 func (c *Client) newConnection(address string, shards []entry.ShardName) *viewConnection {
 	connection := &viewConnection{authorizedAt: time.Now(), authorize: func(view transport.Peer) error {
 		return cmp.Or(client.MapShards(shards, func(shard entry.ShardName) error { return authorizeView(c.Log, view, shard) })...)
 	}}
-	httpClient := transport.NewAuthorizingClient(c.Log.GetCertificate(), address, connection.authorizeDial)
-	connection.service = newServiceClient(httpClient, transport.Target{Address: address}.GetURL(), c.maxRowsBytes)
+	connection.httpClient = transport.NewAuthorizingClient(c.Log.GetCertificate(), address, connection.authorizeDial)
+	connection.service = newServiceClient(connection.httpClient, transport.Target{Address: address}.GetURL(), c.maxRowsBytes)
 	return connection
 }
 

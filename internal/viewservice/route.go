@@ -4,7 +4,8 @@ package viewservice
 //
 // The rule: ask the view that last answered for the shard. Add the next address at once if a view refuses or fails, and
 // when it is late. The first answer counts, and its view is asked first from then on. In this first pass, a view that is
-// starting, stale or far behind refuses without waiting. A second pass waits at the addresses that refused so, or did not answer.
+// starting, stale or far behind refuses without waiting. A second pass waits at the addresses that refused so, failed,
+// or have sent nothing for silenceTimeout.
 //
 // Invariants:
 //  1. The choice never changes an answer's guarantees: each call has the query's MinPosition and HistoryCheck.
@@ -28,6 +29,8 @@ const (
 	minHedgeDelay = 10 * time.Millisecond
 	// latencyWeight is the inverse of one sample's share in the mean latency.
 	latencyWeight = 8
+	// silenceTimeout ends the wait for a paused view, behind whose address a load balancer may have others.
+	silenceTimeout = time.Second
 )
 
 // errTryNextView makes retry.Hedge add a view, and ranks below every failure.
@@ -81,7 +84,10 @@ func CallViews[Response any](ctx context.Context, c *Client, query Query, call C
 		if index == 0 && count > 1 && hedgeDelay < retry.HedgeDelay {
 			defer time.AfterFunc(hedgeDelay, func() { send(viewAnswer[Response]{}, errTryNextView) }).Stop()
 		}
-		if query.onlyIfCurrent = index < count; !query.onlyIfCurrent && (!first.waitForRefusal() || ctx.Err() != nil || time.Now().After(deadline)) {
+		query.onlyIfCurrent = true
+		firstKey := newConnectionKey(address, query)
+		isSilent := func() bool { return c.isSilent(firstKey) }
+		if query.onlyIfCurrent = index < count; !query.onlyIfCurrent && (!first.waitForRefusal(isSilent) || ctx.Err() != nil || time.Now().After(deadline)) {
 			send(viewAnswer[Response]{}, errTryNextView)
 			return
 		}
@@ -131,8 +137,16 @@ func (p *firstPass) finish(err error) {
 }
 
 // waitForRefusal reports whether a second call to the address may succeed: by waiting, or through a load balancer's next view.
-func (p *firstPass) waitForRefusal() bool {
-	<-p.getFinished()
-	code := entry.GetCode(p.err)
-	return code == entry.CodePositionNotReached || code == entry.CodeNotReady || code == entry.CodeUnavailable
+func (p *firstPass) waitForRefusal(isSilent func() bool) bool {
+	for {
+		select {
+		case <-p.getFinished():
+			code := entry.GetCode(p.err)
+			return code == entry.CodePositionNotReached || code == entry.CodeNotReady || code == entry.CodeUnavailable
+		case <-time.After(silenceTimeout):
+			if isSilent() {
+				return true
+			}
+		}
+	}
 }

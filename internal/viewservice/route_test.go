@@ -26,7 +26,7 @@ const routeTimeout = 10 * time.Second
 func storeService(views *Client, address string, shard entry.ShardName, service apiconnect.ViewServiceClient) {
 	for _, onlyIfCurrent := range []bool{false, true} {
 		key := newConnectionKey(address, Query{Shard: shard, onlyIfCurrent: onlyIfCurrent})
-		views.connections.Store(key, &viewConnection{service: service, authorizedAt: time.Now().Add(1000 * time.Hour)})
+		views.connections.Store(key, &viewConnection{httpClient: transport.NewHTTPClient(nil, transport.Target{}), service: service, authorizedAt: time.Now().Add(1000 * time.Hour)})
 	}
 }
 
@@ -168,6 +168,20 @@ func TestConnectionExpiresUnlessItsViewIsConfirmedAgain(t *testing.T) {
 		}
 		if isRevoked.Store(true); useConnection(authorizationLifetime) {
 			t.Errorf("the connection is in use %s after the revocation", authorizationLifetime)
+		}
+	})
+}
+
+func TestSecondPassStartsOnceAnAddressIsSilent(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		views, query := &Client{Timeout: routeTimeout}, Query{Addresses: []string{"balancer"}, Shard: "nl/rtm"}
+		storeService(views, "balancer", query.Shard, &modelView{delay: time.Hour})
+		stored, _ := views.connections.Load(newConnectionKey("balancer", query))
+		stored.(*viewConnection).service = &modelView{name: "current"}
+		startTime := time.Now()
+		_, err := CallViews(t.Context(), views, query, callModelView)
+		if elapsed, expected := time.Since(startTime), retry.HedgeDelay+silenceTimeout; err != nil || elapsed != expected {
+			t.Errorf("the read ended after %s with error %v, expected an answer after %s", elapsed, err, expected)
 		}
 	})
 }
