@@ -68,7 +68,7 @@ func (b *broadcaster) serveMember(ctx context.Context, conn *transport.Conn, req
 		defer joined.relay.setReportDelay(0)
 	}
 	if request.AnswersProbes {
-		joined.probes = make(chan *api.Relay, transport.MaxOpenProbes)
+		joined.probes, joined.isNew = make(chan *api.Relay, transport.MaxOpenProbes), true
 	}
 	b.changeMembers(func() { b.memberSet.addMember(joined) })
 	defer b.changeMembers(func() { b.memberSet.removeMember(joined) })
@@ -116,9 +116,15 @@ func (b *broadcaster) readMemberFrame(conn *transport.Conn, sender *member) erro
 	return nil
 }
 
-// maintainProbes applies the latest results to the trees of an idle feed, all in one reshape, and starts the due probes.
+// maintainProbes applies the results for new members, and the latest ones of an idle feed, all in one reshape, and starts the due probes.
 func (b *broadcaster) maintainProbes() {
-	if b.hasProbeResults.Swap(false) {
+	hasResults := b.hasProbeResults.Swap(false)
+	b.mutex.Lock()
+	for _, current := range b.memberSet.members {
+		hasResults, current.isNew = hasResults || current.isNew, false
+	}
+	b.mutex.Unlock()
+	if hasResults {
 		b.membersChanged.Notify()
 	}
 	b.startDueProbes()

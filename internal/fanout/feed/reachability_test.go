@@ -72,3 +72,20 @@ func TestOnlyAWholeRoundOfProbesTakesARelayOutOfUse(t *testing.T) {
 		}
 	})
 }
+
+func TestProbesOfNewMembersCountFromTheNextMaintenance(t *testing.T) {
+	feed := NewServer(0).AddFeed("nl/rtm", Options{})
+	set := &feed.broadcaster.memberSet
+	for _, relay := range []*offeredRelay{{isReached: true}, {}, {failedAt: time.Now().Add(time.Hour)}} {
+		joined := newMember(relayPeer, &api.RelayOffer{}, 1, nil)
+		joined.relay, joined.isNew = relay, true
+		set.addMember(joined)
+	}
+	for _, expected := range [][]reachability{{relayUnknown, relayUnknown, relayUnreachable}, {relayReached, relayUnknown, relayUnreachable}} {
+		set.updateReachabilities(0)
+		if actual := []reachability{set.members[1].reachability, set.members[2].reachability, set.members[3].reachability}; !slices.Equal(actual, expected) {
+			t.Errorf("the members have the states %v, expected %v", actual, expected)
+		}
+		feed.broadcaster.maintainProbes()
+	}
+}

@@ -23,7 +23,9 @@ func (s *memberSet) updateReachabilities(position uint64) {
 		}
 		if current.relay != nil {
 			current.relay.setReportDelay(now.Sub(current.reportDueSince))
-			state = current.relay.getReachability()
+			if state = current.relay.getReachability(); current.isNew {
+				state = max(state, relayUnknown)
+			}
 		}
 		if isSilent != current.isSilent || state != current.reachability {
 			current.isSilent, current.reachability, s.needsReshape = isSilent, state, true
