@@ -5,7 +5,7 @@ package viewservice
 // The rule: ask the view that last answered for the shard. Add the next address at once if a view refuses or fails, and
 // when it is late. The first answer counts, and its view is asked first from then on. In this first pass, a view that is
 // starting, stale or far behind refuses without waiting. A second pass waits at the addresses that refused so, failed,
-// or have sent nothing for silenceTimeout.
+// had another custody version, or have sent nothing for silenceTimeout.
 //
 // Invariants:
 //  1. The choice never changes an answer's guarantees: each call has the query's MinPosition and HistoryCheck.
@@ -142,7 +142,7 @@ func (p *firstPass) waitForRefusal(isSilent func() bool) bool {
 		select {
 		case <-p.getFinished():
 			code := entry.GetCode(p.err)
-			return code == entry.CodePositionNotReached || code == entry.CodeNotReady || code == entry.CodeUnavailable
+			return code == entry.CodePositionNotReached || code == entry.CodeNotReady || code == entry.CodeUnavailable || code == entry.CodeUnsupportedVersion
 		case <-time.After(silenceTimeout):
 			if isSilent() {
 				return true

@@ -185,3 +185,15 @@ func TestSecondPassStartsOnceAnAddressIsSilent(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondPassFollowsAViewOfAnotherVersion(t *testing.T) {
+	views, query := &Client{Timeout: time.Hour}, Query{Addresses: []string{"balancer"}, Shard: "nl/rtm"}
+	storeService(views, "balancer", query.Shard, new(modelView))
+	_, err := CallViews(t.Context(), views, query, func(ctx context.Context, service apiconnect.ViewServiceClient, query *api.ViewQuery) (*connect.Response[string], error) {
+		if query.OnlyIfCurrent {
+			return nil, entry.Errorf(entry.CodeUnsupportedVersion, "an earlier custody version")
+		}
+		return callModelView(ctx, service, query)
+	})
+	testutil.RequireNoError(t, err)
+}
