@@ -116,6 +116,30 @@ func TestFetchesOverlapAndDelayOnlyTheLaterEntriesOfTheirWriter(t *testing.T) {
 	})
 }
 
+// storeOutageShard is a lookupShard whose fetches fail.
+type storeOutageShard struct{ *lookupShard }
+
+func (s storeOutageShard) FindLastEvents(keyHashes []entry.KeyHash, from uint64, mayFetch bool) ([]uint64, uint64, error) {
+	if mayFetch {
+		return nil, 0, errors.New("the object store is unavailable")
+	}
+	return s.lookupShard.FindLastEvents(keyHashes, from, false)
+}
+
+func TestFailedFetchRefusesOnlyItsOwnCondition(t *testing.T) {
+	testutil.RunBubble(t, func(t *testing.T) {
+		shard := startLookupShard(t, 0, 0)
+		shard.queue.shard = storeOutageShard{shard}
+		shard.updateKey("old", func(key *modelKey) { key.isEvicted = true })
+		pending := shard.startConditionalAppend(t, buildConditionalEntry(1, 1, "new", new(uint64)),
+			buildConditionalEntry(2, 1, "old", new(uint64)), buildConditionalEntry(3, 1, "new", new(uint64)))
+		streams, refused := shard.saveAll(), (<-pending)[1]
+		if !slices.Equal(streams, []uint8{1, 3}) || refused.Outcome != api.Outcome_OUTCOME_REFUSED || refused.Error.Code != string(entry.CodeNotReady) {
+			t.Errorf("the streams %v were saved and the evicted key got %v, expected streams 1 and 3, and not_ready", streams, refused)
+		}
+	})
+}
+
 func TestFailedConfirmationRefusesOnlySums(t *testing.T) {
 	testutil.RunBubble(t, func(t *testing.T) {
 		shard, ownCondition := startLookupShard(t, 0, 0), buildConditionalEntry(2, 1, "box", new(uint64))

@@ -99,15 +99,21 @@ func TestLookupsOfConditionsDoNotHangWithTheStore(t *testing.T) {
 	f, resumed := newOffloadFixture(t), make(chan struct{})
 	f.bucket.intercept = func(string) error { <-resumed; return nil }
 	replica, keyHashes := f.replicas[0], []entry.KeyHash{f.oldKeyHash, {1}}
-	if positions := testutil.Must(replica.PollLastEvents(keyHashes, 1, f.GetPosition())); positions[0] != UnknownPosition || positions[1] != 0 {
-		t.Errorf("PollLastEvents returned %v, expected UnknownPosition for the evicted key and 0 for the absent key", positions)
-	}
-	if _, err := replica.AwaitLastEvents(keyHashes, 1, f.GetPosition()); !errors.Is(err, ErrObjectStore) {
-		t.Errorf("AwaitLastEvents returned %v, expected ErrObjectStore", err)
+	// In the second iteration, the request of the first is still pending.
+	for range 2 {
+		if positions := testutil.Must(replica.PollLastEvents(keyHashes, 1, f.GetPosition())); positions[0] != UnknownPosition || positions[1] != 0 {
+			t.Errorf("PollLastEvents returned %v, expected UnknownPosition for the evicted key and 0 for the absent key", positions)
+		}
+		if _, err := replica.AwaitLastEvents(keyHashes, 1, f.GetPosition()); !errors.Is(err, ErrObjectStore) {
+			t.Errorf("AwaitLastEvents returned %v, expected ErrObjectStore", err)
+		}
 	}
 	close(resumed)
 	testutil.WaitUntil(t, "the lookup succeeds", func() bool {
-		_, err := replica.AwaitLastEvents(keyHashes, 1, f.GetPosition())
+		positions, err := replica.AwaitLastEvents(keyHashes, 1, f.GetPosition())
+		if err == nil && (positions[0] != f.oldPosition || positions[1] != 0) {
+			t.Errorf("AwaitLastEvents returned %v, expected %d and 0", positions, f.oldPosition)
+		}
 		return err == nil
 	})
 	if positions := testutil.Must(replica.PollLastEvents(keyHashes, 1, f.GetPosition())); positions[0] != f.oldPosition {
