@@ -60,6 +60,9 @@ func TestHoldingsCoverReusedKeysThatChangeDuringTheCall(t *testing.T) {
 			}
 			for callIndex := range toteCount {
 				page := testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "carrier", source.Log.GetPosition(), 2*toteCount))
+				if callIndex == 0 && source.searchCount.Load() == 0 {
+					t.Error("the first call searched no history, so no key changed during it")
+				}
 				var expected []string
 				for number := range 2 * toteCount {
 					key := fmt.Sprint([]string{"item", "tote"}[number/toteCount], number%toteCount)

@@ -64,10 +64,21 @@ func TestHoldingsReadNoHistoryOfReusedContainerThatPartyNeverHeld(t *testing.T) 
 }
 
 func TestHoldingsReadNoHistoryOfOftenPackedKeyThatPartyNeverHeld(t *testing.T) {
+	testutil.RequireNoError(t, checkHoldingsBesideOftenPackedKey(t, true))
+}
+
+func TestFirstHoldingsReadNoHistoryOfOftenPackedKeyThatPartyNeverHeld(t *testing.T) {
+	testutil.ExpectFailure(t, "searches of histories", checkHoldingsBesideOftenPackedKey(t, false))
+}
+
+// checkHoldingsBesideOftenPackedKey returns an error if a page searches a history. With hasIndex, a query precedes each packing.
+func checkHoldingsBesideOftenPackedKey(t *testing.T, hasIndex bool) error {
 	v, source, writer := openViewOfReusedTote(t, 0)
 	for number := range MaxFactCount + 1 {
-		source.Publish()
-		testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "importer", source.Log.GetPosition(), 5))
+		if hasIndex {
+			source.Publish()
+			testutil.Must(ListHoldings(t.Context(), v, viewtest.Shard, "importer", source.Log.GetPosition(), 5))
+		}
 		crate := fmt.Sprint("crate", number)
 		packing := fmt.Sprintf(`{"eventTime":"2020-01-03T00:00:%02dZ",%s}`, number, formatPacking("ADD", crate, "tray"))
 		writer.AppendEvents(writer.NewEvent("packing", crate, packing), writer.NewEvent("packing", "tray", packing))
@@ -78,8 +89,9 @@ func TestHoldingsReadNoHistoryOfOftenPackedKeyThatPartyNeverHeld(t *testing.T) {
 		t.Fatalf("Keys = %v, expected only box", page.Keys)
 	}
 	if searchCount := source.searchCount.Load(); searchCount != 0 {
-		t.Errorf("%d searches of histories, expected none", searchCount)
+		return fmt.Errorf("%d searches of histories, expected none", searchCount)
 	}
+	return nil
 }
 
 // So no view can list these holdings while the key's history is unavailable.

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ridgeway-exchange/chainlog/entry"
+	"github.com/ridgeway-exchange/chainlog/epcis"
 	"github.com/ridgeway-exchange/chainlog/internal/testing/testutil"
 	"github.com/ridgeway-exchange/chainlog/view"
 	"github.com/ridgeway-exchange/chainlog/view/viewtest"
@@ -34,7 +37,8 @@ func BenchmarkHoldingsPage(b *testing.B) {
 	}
 }
 
-func TestHoldingsPageAgreesWithGetAfterEachChange(t *testing.T) {
+// In every second round, a container changes hands during the call, in one entry.
+func TestHoldingsPageAgreesWithGetAtItsPosition(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const keyCount, parentCount = 4 * rowsPerStep, 4
 	c, random := newTester(t), rand.New(rand.NewPCG(1, 1))
@@ -53,15 +57,29 @@ func TestHoldingsPageAgreesWithGetAfterEachChange(t *testing.T) {
 			c.appendEPCIS(formatHandOver([]string{parent, key}[random.IntN(2)], []string{"urn:carrier", "urn:importer"}[random.IntN(2)]))
 		}
 	}
+	listExpectedKeys := func() []string {
+		return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			shipment, _, err := GetShipment(t.Context(), c.View, viewtest.Shard, key, 0)
+			return err != nil || shipment == nil || shipment.Holder != "urn:carrier"
+		})
+	}
 	for round := range 100 {
 		for range 1 + round%4 {
 			appendChange()
 		}
-		page := testutil.Must(ListHoldings(t.Context(), c.View, viewtest.Shard, "urn:carrier", 0, []int{1, 5, keyCount}[round%3]))
-		expected := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-			shipment, _, err := GetShipment(t.Context(), c.View, viewtest.Shard, key, 0)
-			return err != nil || shipment == nil || shipment.Holder != "urn:carrier"
+		expected, position := listExpectedKeys(), c.Get(keys[0]).Position
+		var page Holdings
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			page, err = ListHoldings(t.Context(), c.View, viewtest.Shard, "urn:carrier", 0, []int{1, 5, keyCount}[round%3])
+			return err
 		})
+		if round%2 == 0 {
+			c.appendEPCIS(formatHandOver(keys[random.IntN(parentCount)], []string{"urn:carrier", "urn:importer"}[random.IntN(2)]))
+		}
+		if testutil.RequireNoError(t, group.Wait()); page.Position != position {
+			expected = listExpectedKeys()
+		}
 		if page.IsTruncated {
 			expected = expected[:max(len(page.Keys), 1)]
 		}
@@ -91,6 +109,27 @@ func TestUnresolvedKeyIsResolvedAtThePositionOfItsPage(t *testing.T) {
 		t.Errorf("the carrier holds %v at position %d, expected box", keys, position)
 	}
 	c.requireHoldings("importer", "box")
+}
+
+func TestUnresolvedKeyIsResolvedDespiteAnExpiryAfterThePositionOfItsPage(t *testing.T) {
+	c := newTester(t)
+	c.expireRows("urn:tote")
+	c.appendEPCISAt(1, formatPacking("ADD", "urn:tote", carton))
+	position := c.Append("urn:tote", "delivered", `{"holder":"urn:carrier"}`)
+	index := testutil.Must(readKeyIndex(t.Context(), c.View, holderIndex, view.Positions{viewtest.Shard: position}))
+	defer index.Release()
+	unresolvedKeys := index.State.tree.ListKeys(unresolvedPrefix + anyHolderTerm)
+	if !slices.Contains(unresolvedKeys, "urn:tote") {
+		t.Fatalf("unresolvedKeys = %v, expected urn:tote", unresolvedKeys)
+	}
+	c.AdvanceClock(2 * day)
+	testutil.RequireNoError(t, index.State.completeKeys(t.Context(), index, unresolvedKeys))
+	// The expiry may apply early to the tote, but the carton keeps the holder that it inherits.
+	expected := []string{epcis.NormalizeIdentifier(carton)}
+	if keys := index.State.tree.ListKeys(holderPrefix + "urn:carrier"); !slices.Equal(keys, expected) {
+		t.Errorf("the carrier holds %v at position %d, expected %v", keys, position, expected)
+	}
+	c.requireHoldings("urn:carrier", carton)
 }
 
 // BenchmarkHoldingsAfterAHandOver hands over a container with 100,000 items, and reads a page.

@@ -101,7 +101,7 @@ func (m *custodyMachine) countCorrectHoldings(t *rapid.T, v *view.View) (answerC
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	// ReadAt is refused while any row is pending.
-	if _, err := v.ReadAt(ctx, view.Positions{viewtest.Shard: 0}, func(*view.Reader) error { return nil }); err == nil {
+	if _, err := v.ReadAt(ctx, view.Positions{viewtest.Shard: 0}, func(*view.Reader) error { return nil }); entry.GetCode(err) != entry.CodeNotReady {
 		return 0
 	}
 	return answerCount

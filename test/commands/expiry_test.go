@@ -142,7 +142,7 @@ func TestRecreatedRowsKeepTheirContainersHoldsAndHolders(t *testing.T) {
 	// The restart empties the fact cache, which has the carton's history.
 	cluster.Views[0].Kill()
 	cluster.MustStart(cluster.Views[0])
-	queryViews("get", "nl/rtm", "urn:other", "--view", cluster.Views[0].Address)
+	queryViews("get", "nl/rtm", "urn:other", "--view", cluster.Views[0].Address, "--min-position", fmt.Sprint(position))
 	cluster.Nodes[1].Kill()
 	views.Timeout = 2 * time.Second
 	_, err = getShipment()
