@@ -16,7 +16,8 @@ The 54 scripts on erasure, holds, rows and shipments that are neither among thos
 
 ## The regression: a view's first `holdings`
 
-A container makes 33 trips with 9,000 items each. `dc62ca92` lists its holder's keys within the script's 240 s. This version did not, in two runs. The same case in one process, with 900 items a trip:
+A container makes 33 trips with 9,000 items each. `dc62ca92` lists its holder's keys within the script's 240 s. This version did not, in two runs on busy cores. On three quiet cores the script is right on `016f9f60`, but takes 204 s, against 29 s.
+The same case in one process, with 900 items a trip:
 
 | CPU time | `dc62ca92` | `b0d873c0` |
 |---|---|---|
