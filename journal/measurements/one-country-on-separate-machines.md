@@ -11,3 +11,4 @@ On one machine the receive path, the choice of replicas and slow machines can on
 The smallest cluster that has shown the tail is the busiest country with a third of its views' machines: 34 machines with 148 cores.
 
 4. Does the production workload, which failed at 8709d7a4, run there at b37923e6, and what do the new receive path and admission change?
+5. At b0d873c0: T1 and T2 in three runs that alternate with 8709d7a4, and how long do the views' restarts take, with caches and with empty disks?
