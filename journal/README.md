@@ -1,6 +1,6 @@
 # Journal
 
-What was tried, measured and found, including what failed. Entries describe the code at the time of writing; the [manual](../README.md#documentation) describes the present.
+What was tried, measured and found, including what failed. Entries describe the code at the time of writing; the [manual](../docs/README.md) describes the present.
 
 `bugs/` has one file for each bug, named after its symptom, with its cause, fix and test. [Suspected faults](bugs/suspected-faults.md) are those that no run has reproduced.
 
@@ -12,10 +12,13 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Rows that outlive the process](decisions/attached-rows.md)
 - [Attesters count by subject and key](decisions/attester-identity.md)
 - [Parallel audits](decisions/audit-ranges.md)
+- [One equation for a backlog's signatures](decisions/batch-equation.md)
 - [Erasure in batches](decisions/batched-erasure.md)
 - [Inclusion proofs for many records](decisions/batched-proofs.md)
 - [The size of a batch](decisions/batching.md)
+- [What a view omits while it is behind](decisions/behind-is-cheaper.md)
 - [What the benchmark measures](decisions/benchmark.md)
+- [An erasure takes effect at the position that it read](decisions/bounded-erasure.md)
 - [Budgets and deadlines](decisions/budgets.md)
 - [Keys are canonical when they are signed](decisions/canonical-keys.md)
 - [Many views that catch up at once](decisions/catch-up.md)
@@ -28,6 +31,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Erasure and compaction](decisions/compaction.md)
 - [Complete histories](decisions/complete-histories.md)
 - [Conditional appends](decisions/conditional-appends.md)
+- [Conditions from local state](decisions/conditions-from-local-state.md)
 - [Thousands of writer connections](decisions/connections.md)
 - [Consent by pins](decisions/consent-pins.md)
 - [The object store as the backup](decisions/continuous-archive.md)
@@ -52,6 +56,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [One feature level for each country](decisions/feature-level.md)
 - [A refusal is final, or the outcome is unknown](decisions/final-refusals.md)
 - [Garbage collections and the tail of receipts](decisions/garbage-collection.md)
+- [An alert for grants that are about to expire](decisions/grant-alerts.md)
 - [Hash structure](decisions/hash-structure.md)
 - [The permission `hold`](decisions/hold-permission.md)
 - [Holdings across shards](decisions/holdings-across-shards.md)
@@ -59,12 +64,15 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [The index of evicted history](decisions/index-in-the-object-store.md)
 - [Indexes](decisions/indexes.md)
 - [A port inherits each signed grant in an entry of its own](decisions/inherited-grants.md)
+- [Only a release lifts a hold](decisions/inherited-holds.md)
 - [The last copy of a receipt](decisions/last-copy.md)
 - [A payload can pin a row, but not move its deadline](decisions/late-departures.md)
 - [An erasure aborts the uploads that lack its tombstone](decisions/late-uploads.md)
 - [A replica's own disk, and needless handovers](decisions/leader-disk.md)
 - [Leave out the slowest replica](decisions/leave-out-the-slowest.md)
+- [Legal holds](decisions/legal-holds.md)
 - [Assumptions about minio-go, Pebble and the Raft library](decisions/library-assumptions.md)
+- [Links: an erasure keeps what an event stated about custody](decisions/links.md)
 - [Noticing a shard that is gone](decisions/lost-shards.md)
 - [One answer from several shards](decisions/merged-shipments.md)
 - [Migrate feature level 1 once](decisions/migration-of-level-1.md)
@@ -77,16 +85,21 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Changing a running country](decisions/online-changes.md)
 - [The identity of a line in an outbox](decisions/outbox-line-identity.md)
 - [One order for each entry of an outbox](decisions/outbox-order.md)
+- [Overload costs only the excess](decisions/overload.md)
 - [Payloads stay in the rows](decisions/payloads-in-rows.md)
 - [A copied grant is issued to a pending key first](decisions/pending-copies.md)
 - [A port's history proof has its predecessor and its split](decisions/port-history-proofs.md)
 - [Opening a port by an ordered split](decisions/port-opening.md)
+- [EPCIS documents and probes in the proxy](decisions/proxy-documents.md)
 - [A local proxy for other languages](decisions/proxy.md)
 - [Queries of old shards](decisions/queries-of-old-shards.md)
 - [Quiet shards](decisions/quiet-shards.md)
 - [Integrating Raft](decisions/raft-integration.md)
 - [Resuming a read](decisions/read-cursors.md)
+- [The permission `read-own`](decisions/read-own.md)
+- [Reads go to a view that has the position](decisions/reads-that-move.md)
 - [Verified receipts](decisions/receipts.md)
+- [The receive path of a view](decisions/receive-path.md)
 - [One decision for each recovery](decisions/recovery-decision.md)
 - [Recovery epochs](decisions/recovery-epochs.md)
 - [A view knows which keys it has removed](decisions/removed-keys.md)
@@ -100,6 +113,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [The server's hot path](decisions/server-hot-path.md)
 - [Signature verification](decisions/signatures.md)
 - [Slack in small slabs](decisions/slab-slack.md)
+- [Slow machines in the trees](decisions/slow-relays.md)
 - [A slow replica is treated like a dead one](decisions/slow-replicas.md)
 - [Verifying a view's snapshot](decisions/snapshot-verification.md)
 - [Bounding staleness](decisions/staleness.md)
@@ -114,6 +128,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Relays that readers cannot reach](decisions/unreachable-relays.md)
 - [Unreleased features](decisions/unreleased-features.md)
 - [One check for every record that enters storage](decisions/verified-batch.md)
+- [Queries read versions and ordered indexes](decisions/versions-and-ordered-indexes.md)
 - [The CPU cost of a view](decisions/view-cost.md)
 - [The write-ahead log](decisions/wal.md)
 - [One simulation of the whole path](decisions/whole-path-simulation.md)
@@ -129,9 +144,14 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [What the fixes of recovery, moves, storage and authority cost](measurements/cost-of-the-fixes.md)
 - [The default workload at 82900345](measurements/default-workload-at-82900345.md)
 - [The disk at the maximum rate](measurements/disk.md)
+- [Figures of earlier commits](measurements/earlier-figures.md)
 - [Where the time goes at the full load (8709d7a4)](measurements/full-load-of-8709d7a4.md)
 - [What grows on a node](measurements/growth-on-a-node.md)
 - [The nine patches after 8709d7a4, together](measurements/nine-speed-patches.md)
+- [One country on separate machines](measurements/one-country-on-separate-machines.md)
+- [Versions, ordered indexes and the fact cache](measurements/ordered-indexes.md)
+- [Overload on one machine](measurements/overload.md)
+- [Reading one's own entries in a large shard](measurements/read-own.md)
 - [The set of removed keys](measurements/removed-keys.md)
 - [The roofline and the targets at the release](measurements/roofline.md)
 - [Rounds, admission and curve arithmetic together, on one idle machine](measurements/rounds-and-admission-on-one-machine.md)
@@ -148,6 +168,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Review of revocations and consent](reviews/authority.md)
 - [Backfill, pending copies, pinned rows and hold references](reviews/backfill-and-copies.md)
 - [Review of erasure, outboxes, cursors, refusals, S3 and the feature level](reviews/clients.md)
+- [Review of conditions from local state, and of admission under overload](reviews/conditions-and-admission.md)
 - [The documents contradicted each other](reviews/contradicting-documents.md)
 - [Curve arithmetic and slow replicas (model-reviewed)](reviews/curve-and-slow-replicas.md)
 - [Review of canonical keys and custody version 5](reviews/custody.md)
@@ -155,10 +176,12 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Design review](reviews/design-review.md)
 - [Review of recovery epochs and store ownership](reviews/epochs.md)
 - [Every copy of content, and every unchecked file](reviews/erasure-coverage.md)
-- [The external reproductions after level 5 and the migration](reviews/external-checks.md)
+- [Review of the tests that the planner of bounded erasures changed](reviews/erasure-planner.md)
+- [The external reproductions](reviews/external-checks.md)
 - [Tests that failed only on a busy machine](reviews/flaky-tests.md)
 - [Review of feature level 5 and the permission `hold`](reviews/hold-permission.md)
 - [Review of the condition on tombstones](reviews/holds.md)
+- [Inherited holds, the fact cache and ordered indexes](reviews/inherited-holds-and-indexes.md)
 - [Inputs, feeds and hosts](reviews/inputs-feeds-and-hosts.md)
 - [Review of the reviewers' fixes](reviews/last-fixes.md)
 - [Known issues that no fix can remove](reviews/limits.md)
@@ -167,6 +190,7 @@ What was tried, measured and found, including what failed. Entries describe the 
 - [Review of admission by delay](reviews/overload.md)
 - [Review of port opening, port proofs and attesters](reviews/ports.md)
 - [The promise check](reviews/promise-check.md)
+- [Review of `read-own`, legal holds and the proxy's additions](reviews/read-own-and-legal-holds.md)
 - [Review of the fixes to epochs and recovery](reviews/recovery-fixes.md)
 - [Review of the recovery decision](reviews/recovery.md)
 - [Removed keys, the row store and the saver](reviews/removed-keys.md)

@@ -7,5 +7,5 @@ So a posted document becomes one entry, as with `--atomic`: one outcome, one rec
 
 ## Readiness
 
-The first version asked for the registry. It stayed ready without any node in three of eight runs, since that call returns the cached copy at its deadline. It now asks for a head.
+The first version asked for the registry. It stayed ready without any node in at least three of eight runs, since that call returns the cached copy at its deadline. It now asks for a head.
 One country suffices, because a proxy serves the others during an outage.

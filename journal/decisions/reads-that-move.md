@@ -35,3 +35,17 @@ Now a connection expires after 10 s, unless a replica has confirmed its view aga
 
 - A starting view now gets two requests where it got one. Two tests counted requests or connections from a view's opening on, and now wait until it serves.
 - The benchmark's readers now list three views. Its read latencies at earlier commits are for one.
+
+## Result
+
+`bench --rate 40000 --writers 3200 --keys 1440000 --views 12 --view-machines 6 --slow-views 0.33 --slow-stopped-fraction 0.6 --warmup 2s --duration 12s`, on 32 quiet cores without AVX-512. Three runs alternated; times are in ms.
+
+| | dc62ca92 | d68e28a7 |
+|---|---|---|
+| Read p99 | Infinite (240 failed), 7,131, 7,208 | 196, 83, 123 |
+| Visible p99 of the slow views | 10,997, 7,366, 7,692 | 5,742, 4,725, 5,439 |
+| Of the others | 1,360, 451, 651 | 254, 124, 179 |
+| Ack p99 | 49, 18, 19 | 20, 17, 17 |
+
+The commits also differ in the receive path, which explains the second and third rows. The first is this rule's, with the readers' three views: reads no longer follow the slow views.
+Reads miss their target of the ack p99 plus 50 ms here, and so do the healthy views that they wait for. Two relaying views in one process do not keep up with 40% of two processors.

@@ -80,3 +80,8 @@ The client's tests with a short timeout, a sleep, a consumer or a faulty node, e
 Cluster tests that expect a refusal within a `--timeout` of 1 to 5 s keep that limit, since a longer one would weaken them. The sleeps
 in `TestFormerReplicaKeepsNoContent`, `TestStoreIsSalvagedOnlyOnceAPeerHoldsAnIntactHistory` and the test of the erasure deadline wait
 for a timer of the product, and a slow machine cannot make them fail.
+
+## Where the race detector's time goes
+
+The suite takes 24,000 CPU seconds, so 32 cores bound it at 13 minutes. A profile of one archive test had about half of its samples in the detector's own calls, mostly for accesses in `entry`, `codec`, the storage, SHA-256 and zstd.
+Compiling those without instrumentation was rejected: they are where a reused buffer would be read. Only fewer or smaller tests can shorten the run.

@@ -25,3 +25,5 @@ It did not cover relays or the TypeScript client, which has no own reads, beyond
 | `internal/viewservice/candidates_test.go`, `load_balancer_test.go` | As strict. They wait for their views first and keep their assertions. A new test has the starting view. |
 
 `TestCompetitorReadsNothingOnAnyPath` failed on b0d873c0, because `ListJoinedHoldings` needs two shards. It now sends two, and so also expects a refusal from `ListExpiredCandidates`, which was exempt.
+
+A second reader, who wrote neither, compared `TestCompetitorReadsNothingOnAnyPath` before and after its change. It lost an exemption, and the joined call now gets a valid request, so it is stricter.
