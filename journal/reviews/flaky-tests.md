@@ -55,3 +55,6 @@ still had the record in memory. The test now restarts the node when it takes the
 after all three had started. The test assumed that later receipts imply later batches in the leader's log, but followers commit without its disk. A flipped bit in the last batch
 is a torn write, and one in a recycled file is nothing; the logs do not tell which happened. The setup now requires a `CorruptionError` from `wal.Check`.
 `TestRebootWithACorruptLastBatchKeepsEveryReceiptWithoutRecover` covers the last batch: the shard waits for the only other copy and loses no receipt.
+
+`TestFewDeletedRowsKeepTheirPagesAndManyReturnThem` failed one full run, and 192 of 480 runs on four contended cores. It took the file's full size while [the next blocks](../decisions/row-page-faults.md) were still being allocated.
+It now waits for those goroutines before each measurement, with the same limits and workload, and passed all 480. Nobody else has reviewed that change.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/sys/unix"
 
@@ -41,11 +42,16 @@ func (q *rowQueue) deleteRows(rowCount int) {
 }
 
 func TestFewDeletedRowsKeepTheirPagesAndManyReturnThem(t *testing.T) {
+	synctest.Test(t, checkPagesOfDeletedRows)
+}
+
+func checkPagesOfDeletedRows(t *testing.T) {
 	const rowCount = 10_000
 	location := newFileLocation(t.TempDir())
 	rows := &rowQueue{fileStore: newFileStore(testutil.Must(location.Create())), getStateSize: func() int { return 1000 }}
 	defer rows.Clear()
 	getAllocatedSize := func() int64 {
+		synctest.Wait() // Other goroutines allocate the next blocks.
 		var status unix.Stat_t
 		testutil.RequireNoError(t, unix.Stat(filepath.Join(testutil.Must(location.FindDirectory()), "blocks"), &status))
 		return status.Blocks
